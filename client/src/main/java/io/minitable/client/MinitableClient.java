@@ -47,6 +47,7 @@ public final class MinitableClient implements AutoCloseable {
     private final Admission admission;
     private final Coordinator coordinator;
     private final Map<Long, TableSession> sessions = new ConcurrentHashMap<>();
+    private final RouteFollower routeFollower;
 
     private MinitableClient(
             Environment environment,
@@ -65,6 +66,10 @@ public final class MinitableClient implements AutoCloseable {
         this.servers = new Servers(environment);
         this.admission = new Admission(options.maxPendingBytes());
         this.coordinator = new Coordinator(environment, servers, writer, new Lead());
+        this.routeFollower = new RouteFollower(environment.loop(), controllers, writer, sessions);
+        if (name.isPresent()) {
+            routeFollower.begin();
+        }
     }
 
     /** Makes a client of the cluster whose controllers are at these {@code host:port} addresses. */
@@ -211,6 +216,11 @@ public final class MinitableClient implements AutoCloseable {
         servers.askOnlyWhile(condition);
     }
 
+    /** For a gateway. From now on it hears where tablets move, as a program's client does. */
+    public void followRoutes() {
+        routeFollower.begin();
+    }
+
     /** For a gateway. It asks none of the tablets that are being forced. */
     public void keepOff(Supplier<List<Long>> tabletIds) {
         servers.shun(tabletIds);
@@ -225,6 +235,7 @@ public final class MinitableClient implements AutoCloseable {
     @Override
     public void close() {
         admission.close();
+        routeFollower.end();
         attendance.ifPresent(own -> own.end()
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, Attendance.FAREWELL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

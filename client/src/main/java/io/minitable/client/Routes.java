@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Routes {
     private static final int ROUTES_A_REQUEST = 2_000;
+    private static final int ROUTES_A_CHECK = 64;
     private static final int MAX_UNKNOWN_KEYS = 4_096;
     private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(2);
     private static final long MIN_REFRESH_INTERVAL_NANOS =
@@ -49,12 +50,17 @@ final class Routes {
     /** The part that was last looked up. The next key is mostly in it too, and a search of thousands is slow. */
     private KeyRangeMap.@Nullable Part<Route> recent;
 
+    /** The routes from this key on may have changed unheard. Null if none may. */
+    private @Nullable Key firstDoubted;
+
     private long lastLocateNanos;
     private boolean tableIsGone;
 
     private enum Source {
         REPLICA,
         CONTROLLERS,
+        /** Nobody has asked for it, so it fills no gaps. */
+        NEWS,
         /** It may be seconds old, so it only fills gaps. */
         PAGE
     }
@@ -176,6 +182,50 @@ final class Routes {
         learn(tablets, Source.CONTROLLERS);
     }
 
+    /** Takes those of these routes, of any tables, that are newer than some that it has. */
+    void renew(List<TabletRoute> tablets) {
+        learn(tablets, Source.NEWS);
+    }
+
+    void doubtAll() {
+        doubtFrom(Key.EMPTY);
+    }
+
+    private void doubtFrom(Key key) {
+        Iterator<KeyRangeMap.Part<Route>> known = routes.partsFrom(key).iterator();
+        firstDoubted = partAt(key) != null
+                ? key
+                : known.hasNext() ? known.next().range().start() : null;
+    }
+
+    boolean hasDoubts() {
+        return firstDoubted != null;
+    }
+
+    /** Looks the first few doubted routes up again. */
+    CompletableFuture<Void> checkSomeDoubted() {
+        LocateRequest request = LocateRequest.newBuilder()
+                .setTableId(tableId)
+                .setStartKey(Objects.requireNonNull(firstDoubted).toByteString())
+                .setMaxRoutes(ROUTES_A_CHECK)
+                .build();
+        return controllers.locate(request, LOCATE_TIMEOUT).handle((response, failure) -> {
+            if (failure == null) {
+                abandon(response.getAbandonedTabletIdsList());
+                renew(response.getRoutesList());
+                KeyRange last =
+                        Messages.range(response.getRoutesList().getLast().getKeys());
+                firstDoubted = null;
+                if (last.hasEnd()) {
+                    doubtFrom(last.end());
+                }
+            } else if (MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)) {
+                firstDoubted = null;
+            }
+            return null;
+        });
+    }
+
     /** Notes that the node did not serve the key, so that the next attempt goes somewhere better. */
     void missed(Route route, NodeRef node, Redirect redirect, MinitableException cause) {
         route.misses++;
@@ -250,7 +300,9 @@ final class Routes {
                 continue;
             }
             Route route = new Route(tablet);
-            routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
+            if (source != Source.NEWS) {
+                routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
+            }
             if (source == Source.PAGE) {
                 continue;
             }

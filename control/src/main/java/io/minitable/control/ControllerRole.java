@@ -70,6 +70,7 @@ public final class ControllerRole implements Role {
         leadership.serve(ControlMethods.REMIND, catalog -> leader.get().remind(catalog));
         leadership.serve(RoutingMethods.DESCRIBE_TABLE, request -> leader.get().describeTable(request));
         leadership.serve(RoutingMethods.ATTEND, request -> leader.get().attend(request));
+        leadership.serve(RoutingMethods.NEWS, request -> leader.get().routeNewsAfter(request));
         leadership.serve(RoutingMethods.LOCATE, request -> leader.get().locate(request));
         leadership.serve(TabletAdminMethods.REPORT, report -> leader.get().report(report));
         leadership.serve(

@@ -5,6 +5,9 @@ package io.minitable.core;
  * deleted once {@link Build#oldest} has reached its version.
  */
 public enum Gate {
+    /** Clients ask the controllers which tablets have moved. */
+    ROUTE_NEWS(6),
+
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6),
 

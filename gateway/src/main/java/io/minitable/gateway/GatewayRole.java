@@ -57,6 +57,7 @@ public final class GatewayRole implements Role {
         MinitableClient client =
                 MinitableClient.on(environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), options);
         cluster.onCatalog(environment.loop(), client::follow);
+        client.followRoutes();
         client.keepOff(cluster::shunnedTabletIds);
         client.useTabletsOnlyWhile(
                 () -> !cluster.isDraining() || cluster.catalogVouchedFor().isDone());

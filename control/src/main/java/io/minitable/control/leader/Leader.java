@@ -36,6 +36,8 @@ import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.protocol.RouteNews;
+import io.minitable.protocol.RouteNewsPosition;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
@@ -377,6 +379,11 @@ public final class Leader {
 
     public CompletableFuture<LocateResponse> locate(LocateRequest request) {
         return term.log().barrier().thenCompose(_ -> locator.locate(request)).thenApply(rosters::introduce);
+    }
+
+    /** It needs no barrier, since a client takes only routes that are newer than its own. */
+    public CompletableFuture<RouteNews> routeNewsAfter(RouteNewsPosition heard) {
+        return CompletableFuture.completedFuture(tablets.routeNewsAfter(heard));
     }
 
     public CompletableFuture<ListTabletsResponse> listTablets(ListTabletsRequest request) {

@@ -8,7 +8,10 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
+import io.minitable.protocol.RouteNews;
+import io.minitable.protocol.RouteNewsPosition;
 import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletReplicaReport;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
@@ -37,6 +40,7 @@ final class TabletTracker {
     private static final Duration MAX_BEHIND = Duration.ofSeconds(3);
 
     private final Term term;
+    private final ChangedRoutes changedRoutes;
     private final NodeTracker nodes;
     private final Map<Long, TabletStatus> statuses = new HashMap<>();
     private final Map<Long, Inventory> inventories = new LinkedHashMap<>();
@@ -53,6 +57,7 @@ final class TabletTracker {
     record Inventory(NodeRef node, long bootId, long sequence, Map<Long, TabletReplicaReport> replicas) {}
 
     TabletTracker(Term term, NodeTracker nodes) {
+        this.changedRoutes = new ChangedRoutes(term.environment().random().nextLong() | 1);
         this.term = term;
         this.nodes = nodes;
     }
@@ -176,6 +181,7 @@ final class TabletTracker {
                     recording = false;
                     if (failure == null) {
                         batch.forEach(tablet -> unrecorded.remove(tablet.getTabletId(), tablet));
+                        batch.forEach(changedRoutes::add);
                         record();
                         recordingListener.run();
                     }
@@ -330,6 +336,23 @@ final class TabletTracker {
             }
         }
         return troubles;
+    }
+
+    RouteNews routeNewsAfter(RouteNewsPosition heard) {
+        RouteNews.Builder news = changedRoutes.after(
+                heard,
+                tabletId -> term.directory()
+                        .tablet(tabletId)
+                        .filter(TabletEntry::getStarted)
+                        .map(TabletEntry::getTablet)
+                        .flatMap(tablet ->
+                                term.directory().table(tablet.getTableId()).map(table -> route(table, tablet))));
+        news.getRoutesList().stream()
+                .map(TabletRoute::getTableId)
+                .distinct()
+                .flatMap(tableId -> term.directory().table(tableId).stream())
+                .forEach(table -> news.addAllAbandonedTabletIds(table.abandonedIds()));
+        return news.build();
     }
 
     TabletRoute route(TabletDescriptor tablet) {

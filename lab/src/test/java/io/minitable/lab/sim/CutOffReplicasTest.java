@@ -11,6 +11,7 @@ import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.protocol.RouteNews;
 import io.minitable.protocol.ServerList;
 import io.minitable.testing.KnownBug;
 import java.time.Duration;
@@ -69,7 +70,8 @@ class CutOffReplicasTest {
                 scene.cluster.control().forceTablet(scene.tablet(KEY).getRoute().getTabletId(), false);
 
         scene.network.hold(
-                packet -> packet.message() instanceof AttendResponse answer && answer.getAbandonedTabletIdsCount() > 0);
+                packet -> (packet.message() instanceof AttendResponse answer && answer.getAbandonedTabletIdsCount() > 0)
+                        || (packet.message() instanceof RouteNews news && news.getAbandonedTabletIdsCount() > 0));
         scene.runUntil(() -> scene.network.heldCount() > 0);
         scene.network.loseHeld();
         scene.network.heal();
@@ -258,6 +260,23 @@ class CutOffReplicasTest {
 
     @Test
     void ifNoneIsInReachTheWritesThatTheyTakeAreListedAsLost() {
+        Table table = restoreTheFormerServersBesideAClientThatMissedTheMoves();
+        long lostWrite = scene.world.await(table.put(List.of(KEY, 2L))).commitTimestamp();
+
+        scene.cluster.heal();
+
+        awaitListed(lostWrite);
+    }
+
+    @Test
+    @KnownBug(
+            value = "restored servers and a client that has heard nothing since cannot tell moves from an outage",
+            failsWith = "Expecting code to raise")
+    void aClientThatMissedTheMovesIsNotServed() {
+        assertNotServed(restoreTheFormerServersBesideAClientThatMissedTheMoves());
+    }
+
+    private Table restoreTheFormerServersBesideAClientThatMissedTheMoves() {
         scene.cluster.add("t5", NodeRole.TABLET);
         scene.runSeconds(5);
         Table table = open(program());
@@ -265,6 +284,7 @@ class CutOffReplicasTest {
                 members.stream().map(SimulatedNode::backUp).toList();
         List<SimulatedNode> heirs = List.of(spare, scene.cluster.node("t5"), scene.cluster.add("t6", NodeRole.TABLET));
         scene.runSeconds(5);
+        cutOffWith(List.of());
         long tabletId = scene.tablet(KEY).getRoute().getTabletId();
         for (int i = 0; i < heirs.size(); i++) {
             scene.world.await(scene.cluster
@@ -272,15 +292,12 @@ class CutOffReplicasTest {
                     .moveTablet(tabletId, members.get(i).name(), heirs.get(i).name()));
         }
         scene.runSeconds(5);
+        scene.network.heal();
         cutOffWith(members);
         members.forEach(SimulatedNode::crash);
         members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
         scene.runSeconds(10);
-        long lostWrite = scene.world.await(table.put(List.of(KEY, 2L))).commitTimestamp();
-
-        scene.cluster.heal();
-
-        awaitListed(lostWrite);
+        return table;
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.RouteNews;
+import io.minitable.protocol.RouteNewsPosition;
 import io.minitable.rpc.Method;
 
 /** What the Java client asks of the controllers. */
@@ -20,6 +22,10 @@ public final class RoutingMethods {
     /** Refused with 0A000 before cluster version 0.5. */
     public static final Method<AttendRequest, AttendResponse> ATTEND = Method.live(
                     "routing.attend", AttendRequest.parser(), AttendResponse.parser())
+            .forClients();
+
+    public static final Method<RouteNewsPosition, RouteNews> NEWS = Method.live(
+                    "routing.news", RouteNewsPosition.parser(), RouteNews.parser())
             .forClients();
 
     private RoutingMethods() {}
