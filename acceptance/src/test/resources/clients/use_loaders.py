@@ -1,4 +1,4 @@
-"""Loads rows as psycopg and pandas do when left to their defaults, after one ALTER ROLE."""
+"""Loads rows as psycopg and pandas do when left to their defaults."""
 
 import pandas
 import psycopg
@@ -6,7 +6,6 @@ import sqlalchemy
 
 with psycopg.connect(autocommit=True) as admin:
     admin.execute("CREATE ROLE py_loader LOGIN IN ROLE admin")
-    admin.execute("ALTER ROLE py_loader SET minitable.transactions = buffered")
     admin.execute("CREATE TABLE py_loaded (id integer PRIMARY KEY, word text)")
 
 

@@ -43,12 +43,13 @@ def every_type_survives_text_binary_and_copy(connection):
         connection.execute("DELETE FROM psycopg_types")
 
 
-def a_pipeline_owns_up_to_what_it_wrote(connection):
+def a_pipeline_is_one_transaction(connection):
     connection.execute("CREATE TABLE psycopg_rows (id integer PRIMARY KEY)")
     insert = "INSERT INTO psycopg_rows VALUES (%s)"
     connection.cursor().executemany(insert, [[number] for number in range(50)])
     expect("23505", lambda: connection.cursor().executemany(insert, [[0], [50]]))
-    expect("40003", lambda: connection.cursor().executemany(insert, [[50], [0]]))
+    expect("23505", lambda: connection.cursor().executemany(insert, [[50], [0]]))
+    connection.execute(insert, [50])
     assert connection.execute("SELECT count(*) FROM psycopg_rows").fetchone() == (51,)
 
 
@@ -70,6 +71,6 @@ def an_analyst_pages_through_a_sample_and_sees_its_notice(connection):
 
 with psycopg.connect(autocommit=True) as writer:
     every_type_survives_text_binary_and_copy(writer)
-    a_pipeline_owns_up_to_what_it_wrote(writer)
+    a_pipeline_is_one_transaction(writer)
     an_analyst_pages_through_a_sample_and_sees_its_notice(writer)
 print("passed")

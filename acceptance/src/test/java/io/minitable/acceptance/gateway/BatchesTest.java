@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 
-/** Single-row statements that are sent together must behave as if each had waited for the one before. */
+/** Single-row statements that are run together must behave as if each had waited for the one before. */
 class BatchesTest {
     private static final String PADDING = "/*" + " ".repeat(200_000) + "*/";
 
@@ -71,7 +71,8 @@ class BatchesTest {
     }
 
     @Test
-    void timestampsRiseWithinAndAcrossTablets() throws SQLException {
+    void withoutAtomicCommitsTimestampsRiseWithinAndAcrossTablets() throws SQLException {
+        sql.run("SET minitable.atomic = off");
         create("b_rising");
         int[] ids = IntStream.range(0, 300).map(i -> i * 37 % 300).toArray();
 
@@ -83,7 +84,23 @@ class BatchesTest {
     }
 
     @Test
-    void nothingIsWrittenAfterTheFirstError() throws SQLException {
+    void aBatchTakesEffectAtOneTimestampOrNotAtAll() throws SQLException {
+        create("b_atomic");
+        String insert = "INSERT INTO b_atomic VALUES (?, 10 / (4 - ?))";
+        batch(insert, 1, 101, 201);
+
+        Sql.fails("23505", () -> batch(insert, 3, 151, 1, 4));
+        Sql.fails("23505", () -> batch(insert, 5, 152, 152, 6));
+        Sql.fails("22012", () -> batch(insert, 10, 11, 112, 213, 14, 15));
+        Sql.fails("23502", () -> unprepared("DELETE FROM b_atomic WHERE id = 1", "INSERT INTO b_atomic VALUES (NULL)"));
+
+        assertThat(sql.rows("SELECT count(*), sum(id), count(DISTINCT _commit_ts) FROM b_atomic"))
+                .isEqualTo("3|303|1");
+    }
+
+    @Test
+    void withoutAtomicCommitsNothingIsWrittenAfterTheFirstError() throws SQLException {
+        sql.run("SET minitable.atomic = off");
         create("b_errors");
         String insert = "INSERT INTO b_errors VALUES (?, 10 / (4 - ?))";
         sql.run("INSERT INTO b_errors VALUES (1, 0)");
@@ -105,6 +122,7 @@ class BatchesTest {
     /** The first delete matches no row, and cannot be answered, as the gateway has no memory left to keep its text. */
     @Test
     void aFailureToAnswerOneStatementDoesNotHideThatTheNextWasWritten() throws SQLException {
+        sql.run("SET minitable.atomic = off");
         create("b_unanswered");
         sql.run("INSERT INTO b_unanswered VALUES (2, 0)");
         String pipeline = "SELECT pg_sleep(0.2); DELETE FROM b_unanswered " + PADDING
@@ -183,8 +201,8 @@ class BatchesTest {
         assertThatThrownBy(() -> batch(increment, 2, 4, 1))
                 .isInstanceOfSatisfying(
                         SQLException.class,
-                        error -> assertThat(error.getSQLState()).isEqualTo("40003"));
-        assertThat(sql.rows("SELECT * FROM b_conditions ORDER BY id")).isEqualTo("1|4 2|10 3|5 4|2147483647 150|3");
+                        error -> assertThat(error.getSQLState()).isEqualTo("22003"));
+        assertThat(sql.rows("SELECT * FROM b_conditions ORDER BY id")).isEqualTo("1|4 2|9 3|5 4|2147483647 150|3");
     }
 
     @Test
@@ -237,8 +255,8 @@ class BatchesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"strict", "by_key"})
-    void batchesOfCountersThatRaceLoseNoIncrement(String order) throws Exception {
+    @ValueSource(strings = {"atomic = on", "atomic = off", "batch_order = by_key"})
+    void batchesOfCountersThatRaceLoseNoIncrement(String setting) throws Exception {
         sql.run("DROP TABLE IF EXISTS b_race");
         create("b_race");
         List<Callable<Integer>> writers = IntStream.range(0, 4)
@@ -247,7 +265,7 @@ class BatchesTest {
                             PreparedStatement add = own.connection()
                                     .prepareStatement(
                                             "INSERT INTO b_race AS t VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1")) {
-                        own.run("SET minitable.batch_order = " + order);
+                        own.run("SET minitable." + setting);
                         for (int i = 0; i < 200; i++) {
                             add.setInt(1, 80 + (i + 10 * writer) % 40);
                             add.addBatch();
@@ -267,14 +285,14 @@ class BatchesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"strict", "by_key"})
-    void aBatchIsRefusedInABlockAndFollowsATruncateByAnotherGateway(String order) throws SQLException {
-        sql.run("SET minitable.batch_order = " + order);
+    @ValueSource(strings = {"atomic = on", "atomic = off", "batch_order = by_key"})
+    void aBatchIsHeldInABlockAndFollowsATruncateByAnotherGateway(String setting) throws SQLException {
+        sql.run("SET minitable." + setting);
         sql.run("DROP TABLE IF EXISTS b_truncated");
         create("b_truncated");
         String insert = "INSERT INTO b_truncated VALUES (?, ?)";
         sql.run("BEGIN");
-        Sql.fails("0A000", () -> batch(insert, 1, 2, 3));
+        batch(insert, 1, 2, 3);
         sql.run("ROLLBACK");
         try (Sql other = Sql.connect(1)) {
             for (int round = 0; round < 5; round++) {
@@ -285,7 +303,8 @@ class BatchesTest {
     }
 
     @Test
-    void batchesKeepTheirOrderWhileTheirTabletsSplit() throws Exception {
+    void withoutAtomicCommitsBatchesKeepTheirOrderWhileTheirTabletsSplit() throws Exception {
+        sql.run("SET minitable.atomic = off");
         sql.run("CREATE TABLE b_splits (id integer PRIMARY KEY, n integer)");
         CompletableFuture<Void> splits = CompletableFuture.runAsync(() -> {
             try (Sql other = Sql.connect(1)) {
@@ -313,6 +332,7 @@ class BatchesTest {
     @Test
     void aConnectionIsToldOnceThatTheOrderOfItsBatchesMakesThemSlow() throws Exception {
         try (Sql sql = Sql.connect(0)) {
+            sql.run("SET minitable.atomic = off");
             sql.run("CREATE TABLE advised (id int PRIMARY KEY) WITH (tablet_splits = '{0}')");
             PreparedStatement insert = sql.prepare("INSERT INTO advised VALUES (?)");
             for (int batch = 0; batch < 3; batch++) {

@@ -71,7 +71,6 @@ class EvolvingSinkTest {
         TestCluster.shared().execute("CREATE TABLE evolving (id integer PRIMARY KEY)");
         try (Connection connection = TestCluster.shared().connect(0, "minitable?preferQueryMode=simple");
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET minitable.transactions = buffered");
             statement.execute("BEGIN; ALTER TABLE evolving ADD note text");
 
             Sql.fails(
@@ -85,7 +84,6 @@ class EvolvingSinkTest {
         try (Sql first = loader();
                 Sql second = Sql.connect(1);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            second.run("SET minitable.transactions = buffered");
             for (int round = 0; round < 5; round++) {
                 List<Callable<String>> commits = new ArrayList<>();
                 for (Sql sql : List.of(first, second)) {
@@ -145,7 +143,6 @@ class EvolvingSinkTest {
     private static Sql loader() throws SQLException {
         Sql sql = Sql.connect(0);
         sql.run("CREATE TABLE evolving (id integer PRIMARY KEY)");
-        sql.run("SET minitable.transactions = buffered");
         return sql;
     }
 

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -25,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A buffered block's commit changes nothing if it could have seen its obstacle, and otherwise loses no row. Each test has a table
+ * A block's commit changes everything or nothing. Each test has a table
  * {@code t@} with the rows 1 and 2, and an empty {@code u@}. The sign stands for a suffix of its own.
  */
 class FailedCommitsTest {
@@ -133,103 +132,35 @@ class FailedCommitsTest {
         assertThat(rows("t@")).isEqualTo("2|21");
     }
 
-    /** The row that is updated is written twice, and so bears the later time. */
-    @Test
-    void aCopyThatIsUpdatedLaterIsStillStoredBeforeTheReload() throws Exception {
-        begin(loader, "INSERT INTO u@ SELECT * FROM t@; " + RELOAD + "; UPDATE u@ SET n = 0 WHERE id = 1");
-
-        assertThat(commit()).isEqualTo("C Z");
-        assertThat(rows("t@") + ", " + rows("u@")).isEqualTo("1|11 2|21, 1|0 2|20");
-        assertThat(other.rows(
-                        named("SELECT u@.id, count(*) FROM u@, t@ WHERE u@._commit_ts > t@._commit_ts GROUP BY 1")))
-                .isEqualTo("1|2");
-    }
-
-    /** The reload gives the erasure a time. */
+    /** No order of separate writes is right for all of these, since the same statement may be a copy or a checkpoint. */
     @ParameterizedTest
     @CsvSource(delimiter = '/', textBlock = """
-            DELETE FROM t@ WHERE id = 1 RETURNING * / INSERT INTO log@ VALUES ('moved'); INSERT INTO u@ VALUES (1, 10)
-            DELETE FROM t@ RETURNING * / INSERT INTO u@ VALUES (1, 30)
-            DELETE FROM t@ RETURNING * / UPDATE u@ SET n = n + 30
-            DELETE FROM t@ RETURNING * / UPDATE u@ SET n = 30 WHERE n = 0
-            SAVEPOINT s; DELETE FROM t@ RETURNING *; ROLLBACK TO s; DELETE FROM t@ RETURNING * / INSERT INTO u@ VALUES (1, 10), (2, 20)
+            DELETE FROM t@ WHERE id = 1 RETURNING *; INSERT INTO u@ VALUES (1, 10); UPDATE t@ SET n = 0 WHERE id = 2 / 2|0, 1|10
+            INSERT INTO u@ SELECT * FROM t@; DELETE FROM t@; INSERT INTO t@ VALUES (1, 11); UPDATE u@ SET n = 0 WHERE id = 1 / 1|11, 1|0 2|20
             """)
-    void returnedRowsWaitForALastStatementThatMayHoldThem(String delete, String rest) throws Exception {
-        beside("CREATE TABLE log@ (line text); INSERT INTO u@ VALUES (0, 0)");
-        begin(loader, delete + "; " + RELOAD + "; " + rest);
+    void allItsRowsGetOneTimestamp(String block, String rows) throws Exception {
+        begin(loader, block);
 
         assertThat(commit()).isEqualTo("C Z");
-        assertThat(countWrittenAfterReload()).isEqualTo("0");
+        assertThat(rows("t@") + ", " + rows("u@")).isEqualTo(rows);
+        assertThat(other.rows(named("SELECT _commit_ts FROM t@ UNION SELECT _commit_ts FROM u@")))
+                .doesNotContain(" ");
     }
 
     @Test
-    @KnownBug(
-            value = "A table that its block has emptied gets all its rows ahead of the erasures between them.",
-            failsWith = "rows that follow the reload")
-    void aCheckpointInAnEmptiedTableFollowsTheReloadBeforeIt() throws Exception {
-        begin(loader, "TRUNCATE u@; INSERT INTO u@ VALUES (1, 0); " + RELOAD + "; INSERT INTO u@ VALUES (2, 0)");
+    void noQuerySeesAPartOfALargeMove() throws Exception {
+        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(3, 50002) i");
+        begin(loader, "INSERT INTO t@ SELECT * FROM u@; DELETE FROM u@; UPDATE t@ SET n = 0 WHERE id = 1");
 
-        assertThat(commit()).isEqualTo("C Z");
-        assertThat(countWrittenAfterReload()).as("rows that follow the reload").isNotEqualTo("0");
-    }
-
-    private String countWrittenAfterReload() throws SQLException {
-        return other.rows(named("SELECT count(*) FROM u@ WHERE _commit_ts > (SELECT min(_commit_ts) FROM t@)"));
-    }
-
-    @Test
-    void aTableThatIsDeletedFromAndRefilledGetsItsNewRowsFirst() throws Exception {
-        beside("INSERT INTO u@ VALUES (0, 0)");
-        begin(loader, "DELETE FROM u@; INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
         loader.send(query("COMMIT"));
-        awaitRows("SELECT count(*) FROM u@ WHERE id = 0", "0");
 
-        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("50000");
+        String state = named("SELECT (SELECT count(*) FROM u@), count(*), sum(n) FROM t@");
+        await().atMost(TestCluster.PATIENCE).pollInterval(Duration.ofMillis(1)).until(() -> {
+            String seen = other.rows(state);
+            assertThat(seen).isIn("50000|2|30", "0|50002|20");
+            return seen.startsWith("0");
+        });
         assertThat(loader.readThrough('Z')).isEqualTo("C Z");
-    }
-
-    @Test
-    void anUpdatedCheckpointFollowsTheDeletes() throws Exception {
-        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
-        begin(loader, "DELETE FROM u@; UPDATE t@ SET n = 0 WHERE id = 1");
-        loader.send(query("COMMIT"));
-        awaitRows("SELECT n FROM t@ WHERE id = 1", "0");
-
-        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
-        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
-    }
-
-    @Test
-    void soDoesOneAfterMoreMovesThanGetRoundsOfTheirOwn() throws Exception {
-        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
-        beside("CREATE TABLE a@ (id integer PRIMARY KEY); CREATE TABLE b@ (id integer PRIMARY KEY)");
-        beside("INSERT INTO a@ SELECT generate_series(0, 1099)");
-        begin(
-                loader,
-                "UPDATE t@ SET n = 1 WHERE id = 1;"
-                        + repeated(1_100, "INSERT INTO b@ VALUES (%1$d); DELETE FROM a@ WHERE id = %1$d;")
-                        + "DELETE FROM u@; UPDATE t@ SET n = 0 WHERE id = 1");
-        loader.send(query("COMMIT"));
-        awaitRows("SELECT n FROM t@ WHERE id = 1", "0");
-
-        assertThat(rows("u@") + rows("a@")).isEmpty();
-        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
-        assertThat(other.rows(named("SELECT count(*) FROM b@"))).isEqualTo("1100");
-    }
-
-    @Test
-    void soDoesOneThatIsAddedToTheTableOfTheCopies() throws Exception {
-        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(0, 50000) i");
-        begin(
-                loader,
-                "INSERT INTO t@ VALUES (3, 0); DELETE FROM u@ WHERE id > 0; INSERT INTO t@ VALUES (4, 0);"
-                        + " DELETE FROM u@ WHERE id = 0; INSERT INTO t@ VALUES (5, 0)");
-        loader.send(query("COMMIT"));
-        awaitRows("SELECT n FROM t@ WHERE id = 5", "0");
-
-        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
-        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
-        assertThat(rows("t@")).isEqualTo(OLD_ROWS + " 3|0 4|0 5|0");
     }
 
     @Test
@@ -243,7 +174,7 @@ class FailedCommitsTest {
     }
 
     @Test
-    void moreRowsThanACommitKeepsTimestampsForAreWrittenTwice() throws Exception {
+    void manyRowsThatAreWrittenTwiceKeepTheirLastValues() throws Exception {
         beside("CREATE TABLE v@ (id integer PRIMARY KEY, n integer); INSERT INTO v@ VALUES (0, 0)");
         begin(
                 loader,
@@ -349,7 +280,6 @@ class FailedCommitsTest {
     }
 
     private void begin(Wire session, String block) throws IOException {
-        session.send(query("SET minitable.transactions = buffered")).readThrough('Z');
         session.send(query(named("BEGIN; " + block)));
         assertThat(session.readThrough('Z')).doesNotContainPattern("\\d");
     }

@@ -41,13 +41,20 @@ class InterruptedWritesTest {
     }
 
     @Test
-    void aTerminatedSessionOwnsUpToTheWritesOfItsPipeline() throws Exception {
+    void aTerminatedSessionOwnsUpToThoseWritesOfItsPipelineThatStay() throws Exception {
         cluster.execute("CREATE TABLE ended (id integer PRIMARY KEY)");
+        assertThat(terminateBehindWrite("on")).isEqualTo("57P01");
+        assertThat(terminateBehindWrite("off")).isEqualTo("40003");
+        assertThat(cluster.value("SELECT count(*) FROM ended")).isEqualTo("1");
+    }
+
+    private static String terminateBehindWrite(String atomic) throws Exception {
         try (Wire wire = new Wire(cluster)) {
+            wire.send(query("SET minitable.atomic = " + atomic)).readThrough('Z');
             wire.send(parse("INSERT INTO ended VALUES (1)"), BIND, EXECUTE, FLUSH)
                     .readThrough('C');
             cluster.execute("SELECT pg_terminate_backend(" + wire.processId() + ")");
-            assertThat(wire.readToEnd()).isEqualTo("40003");
+            return wire.readToEnd();
         }
     }
 
@@ -85,8 +92,8 @@ class InterruptedWritesTest {
         LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
         double before = TestCluster.metric(gateway, ROWS_WRITTEN);
         try (Wire loader = new Wire(cluster)) {
-            loader.send(query("SET minitable.transactions = buffered; BEGIN; " + emptying
-                    + "; INSERT INTO reloaded SELECT generate_series(1, 1000000); COMMIT"));
+            loader.send(
+                    query("BEGIN; " + emptying + "; INSERT INTO reloaded SELECT generate_series(1, 1000000); COMMIT"));
             await().atMost(TestCluster.PATIENCE)
                     .pollInterval(Duration.ofMillis(5))
                     .until(() -> TestCluster.metric(gateway, ROWS_WRITTEN) > before);
@@ -184,6 +191,7 @@ class InterruptedWritesTest {
         requireNothingPasses(sql -> sql.run("INSERT INTO late VALUES (1), (2)"));
         requireNothingPasses(sql -> Sql.update(sql.prepare("INSERT INTO late VALUES (?)"), 3));
         requireNothingPasses(sql -> {
+            sql.run("SET minitable.atomic = off");
             PreparedStatement batch = sql.prepare("INSERT INTO late VALUES (?)");
             Sql.with(batch, 4).addBatch();
             Sql.with(batch, 5).addBatch();

@@ -42,12 +42,15 @@ class IsolationLevelsTest {
     }
 
     @Test
-    void aBlockCannotBeginBehindAWriteOfItsQueryString() throws Exception {
+    void aBlockTakesInTheWritesOfItsQueryStringUnlessTheyHaveTakenEffect() throws Exception {
         TestCluster.shared().execute("CREATE TABLE before_begin (id integer PRIMARY KEY)");
         try (Wire wire = new Wire(TestCluster.shared())) {
-            assertThat(wire.send(query("INSERT INTO before_begin VALUES (1); BEGIN"))
+            assertThat(wire.send(query("INSERT INTO before_begin VALUES (1); BEGIN; ROLLBACK"))
                             .readThrough('Z'))
-                    .isEqualTo("C 40003 Z");
+                    .isEqualTo("C C C Z");
+            assertThat(wire.send(query("SET LOCAL minitable.atomic = off; INSERT INTO before_begin VALUES (1); BEGIN"))
+                            .readThrough('Z'))
+                    .isEqualTo("N C C 40003 Z");
             assertThat(wire.send(query("INSERT INTO before_begin VALUES (2); COMMIT; BEGIN"))
                             .readThrough('Z'))
                     .isEqualTo("C N C C Z");

@@ -30,7 +30,6 @@ class LoadersTest {
         TestCluster.shared()
                 .execute(
                         "CREATE ROLE " + ROLE + " LOGIN IN ROLE admin",
-                        "ALTER ROLE " + ROLE + " SET minitable.transactions = buffered",
                         "ALTER ROLE " + ROLE + " SET minitable.duplicate_keys = 'replace'");
     }
 

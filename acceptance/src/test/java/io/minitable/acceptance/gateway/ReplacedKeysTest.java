@@ -18,7 +18,7 @@ class ReplacedKeysTest {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE " + table + " (id integer PRIMARY KEY, n integer, note text DEFAULT 'new')");
             sql.run("INSERT INTO " + table + " SELECT id, 0, 'old' FROM generate_series(1, 7) id");
-            sql.run("SET minitable.duplicate_keys = 'replace'; SET minitable.transactions = buffered");
+            sql.run("SET minitable.duplicate_keys = 'replace'");
             sql.connection().setAutoCommit(autoCommit);
 
             assertThat(sql.run("INSERT INTO " + table + " VALUES (1, 9), (2, 2), (1, 1)"))

@@ -188,12 +188,7 @@ class SavedResultsTest {
             admin.runs("DISCARD TEMP");
             admin.isRefused("42P01", "SELECT * FROM other");
 
-            twin.runs(
-                    "SET minitable.transactions = buffered",
-                    "BEGIN",
-                    "CREATE TEMP TABLE urls AS SELECT 5 n",
-                    "INSERT INTO urls VALUES (6)",
-                    "COMMIT");
+            twin.runs("BEGIN", "CREATE TEMP TABLE urls AS SELECT 5 n", "INSERT INTO urls VALUES (6)", "COMMIT");
             assertThat(twin.reads("SELECT sum(n) FROM urls")).isEqualTo("[[11]]");
         }
         awaitNoTemporaryTable();

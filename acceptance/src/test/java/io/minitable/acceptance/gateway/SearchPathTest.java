@@ -122,7 +122,6 @@ class SearchPathTest {
     void aBlockThatDropsATemporaryTableSeesTheLastingOne() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE uncovered (n int); CREATE TEMP TABLE uncovered (n int)");
-            sql.run("SET minitable.transactions = buffered");
 
             sql.run("BEGIN; DROP TABLE uncovered; INSERT INTO uncovered VALUES (1); COMMIT");
 
@@ -153,7 +152,6 @@ class SearchPathTest {
             sql.run("CREATE TEMP TABLE scrap AS SELECT 1");
             sql.refuses("40003", "DISCARD TEMP; SELECT 1 / 0");
 
-            sql.run("SET minitable.transactions = buffered");
             sql.run("BEGIN");
             sql.run("CREATE TEMP TABLE scrap (n int)");
             sql.refuses("25001", "DISCARD TEMP");

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class Wire implements AutoCloseable {
     private final Map<String, String> reports = new HashMap<>();
     private volatile @Nullable RateLimiter pace;
     private int processId;
+    private final List<String> tags = new ArrayList<>();
     private String lastValue = "";
 
     Wire(TestCluster cluster) throws IOException {
@@ -85,6 +88,16 @@ final class Wire implements AutoCloseable {
         return lastValue;
     }
 
+    /** The last value that has been read. */
+    String lastValue() {
+        return lastValue;
+    }
+
+    /** The command tags among the answers that were last read. */
+    List<String> tags() {
+        return tags;
+    }
+
     /** What the server has last reported of a setting. */
     String reported(String setting) {
         return reports.get(setting);
@@ -107,11 +120,13 @@ final class Wire implements AutoCloseable {
     /** The types of the answers up to one of this type, or to the end. An error is given as its SQLSTATE. */
     String readThrough(char last) throws IOException {
         var answers = new StringJoiner(" ");
+        tags.clear();
         for (int type = in.read(); type >= 0; type = in.read()) {
             byte[] body = in.readNBytes(in.readInt() - Integer.BYTES);
             String text = new String(body, ISO_8859_1);
             answers.add(type == 'E' ? text.split("\0C", -1)[1].substring(0, 5) : Character.toString(type));
             switch (type) {
+                case 'C' -> tags.add(text.substring(0, text.length() - 1));
                 case 'K' -> processId = ByteBuffer.wrap(body).getInt();
                 case 'D' -> lastValue = text.substring(Short.BYTES + Integer.BYTES);
                 case 'S' -> reports.put(text.split("\0", -1)[0], text.split("\0", -1)[1]);

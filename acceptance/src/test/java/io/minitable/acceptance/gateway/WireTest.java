@@ -67,6 +67,7 @@ class WireTest {
                 "P\0" + insert.formatted(1) + "\0\0\0",
                 bind,
                 execute,
+                "S",
                 "P\0" + insert.formatted(2) + "\0\0\0",
                 bind,
                 "DP\0",
@@ -81,10 +82,10 @@ class WireTest {
 
         Answers answers = exchange(bytes(messages));
 
-        assertThat(answers.types()).endsWith("KZ" + "12C" + "12nC" + "2EZ" + "CCEZ");
-        assertThat(answers.sqlStates()).containsExactly("40003", "40003");
+        assertThat(answers.types()).endsWith("KZ" + "12CZ" + "12nC" + "2EZ" + "CCEZ");
+        assertThat(answers.sqlStates()).containsExactly("23505", "23505");
         assertThat(TestCluster.shared().value("SELECT string_agg(id::text, ' ' ORDER BY _commit_ts) FROM wire_batch"))
-                .isEqualTo("1 2 4 5");
+                .isEqualTo("1");
     }
 
     @Test

@@ -35,7 +35,7 @@ class WritesTest {
     }
 
     @Test
-    void aBadValueWritesNothingAndAnErrorAfterAWriteSaysSo() throws SQLException {
+    void anErrorOrARollbackWritesNothingOfItsTransaction() throws SQLException {
         sql.run("CREATE TABLE w_errors (id integer PRIMARY KEY, name varchar(3) NOT NULL DEFAULT 'x')");
         sql.refuses("22001", "INSERT INTO w_errors VALUES (1, 'a'), (2, 'long')");
         sql.refuses("23502", "INSERT INTO w_errors VALUES (1, 'a'), (2, NULL)");
@@ -45,15 +45,15 @@ class WritesTest {
 
         sql.run("INSERT INTO w_errors (id) VALUES (1)");
         sql.refuses("23505", "INSERT INTO w_errors (id) VALUES (1)");
-        sql.refuses("40003", "INSERT INTO w_errors (id) VALUES (1), (2)");
-        sql.refuses("40003", "INSERT INTO w_errors (id) VALUES (3); SELECT 1 / 0");
-        sql.refuses("40003", "INSERT INTO w_errors (id) VALUES (4); ROLLBACK");
+        sql.refuses("23505", "INSERT INTO w_errors (id) VALUES (1), (2)");
+        sql.refuses("22012", "INSERT INTO w_errors (id) VALUES (3); SELECT 1 / 0");
+        sql.run("INSERT INTO w_errors (id) VALUES (4); ROLLBACK");
         sql.refuses("22012", "INSERT INTO w_errors (id) VALUES (5); COMMIT; SELECT 1 / 0");
         assertThat(sql.run("UPDATE w_errors SET name = NULL WHERE id = 99")).isZero();
         sql.refuses("23502", "UPDATE w_errors SET name = NULL WHERE id = 1");
         sql.refuses("0A000", "UPDATE w_errors SET id = 9 WHERE id = 1");
         sql.refuses("22001", "UPDATE w_errors SET name = repeat('y', id)");
-        assertThat(sql.rows("SELECT * FROM w_errors ORDER BY id")).isEqualTo("1|x 2|x 3|x 4|x 5|x");
+        assertThat(sql.rows("SELECT * FROM w_errors ORDER BY id")).isEqualTo("1|x 5|x");
     }
 
     /** One row reaches DuckDB as parameters, and several as a table. */
@@ -118,7 +118,8 @@ class WritesTest {
     }
 
     @Test
-    void nothingIsWrittenInsideATransactionBlock() throws SQLException {
+    void nothingIsWrittenInsideABlockOfASessionThatRefusesThat() throws SQLException {
+        sql.run("SET minitable.transactions = refuse");
         sql.run("CREATE TABLE w_block (id integer PRIMARY KEY)");
         for (String change : List.of(
                 "INSERT INTO w_block VALUES (1)",

@@ -60,7 +60,7 @@ class OverlappingSessionsTest {
     void commitsThatAreCancelledAsTheyEnd() throws Exception {
         try (Actor writer = Actor.connect(0, "_as_they_end");
                 Actor other = Actor.connect(0, writer.suffix())) {
-            writer.run("CREATE TABLE a@ (k integer PRIMARY KEY)", "SET minitable.transactions = buffered");
+            writer.run("CREATE TABLE a@ (k integer PRIMARY KEY)");
             double delayNanos = 1e6;
             for (int key = 0; key < 4 * SCENES; key++) {
                 String sql = (random.nextBoolean() ? "BEGIN; " : "") + "INSERT INTO a@ VALUES (" + key + "); COMMIT";

@@ -14,7 +14,7 @@ import org.postgresql.PGStatement;
 import org.postgresql.copy.CopyIn;
 
 /**
- * One transaction: a statement, or a buffered block of several.
+ * One transaction: a statement, or a block of several.
  *
  * @param effects the cells that it sets if it runs alone, with the values that it leaves there
  */
@@ -53,7 +53,7 @@ record Script(boolean isBlock, List<Request> requests, Map<String, Integer> effe
         if (!isBlock) {
             return open(requests.getFirst(), actor);
         }
-        actor.run("SET minitable.transactions = buffered", "BEGIN");
+        actor.run("BEGIN");
         for (Request request : requests) {
             open(request, actor).run();
         }

@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -66,11 +67,7 @@ public final class ImportCommand implements Callable<Integer> {
         try {
             while (connections.size() < Math.min(jobs, files.size())) {
                 connections.add(gateway.connect());
-                if (replace) {
-                    try (Statement statement = connections.getLast().createStatement()) {
-                        statement.execute("SET minitable.duplicate_keys = 'replace'");
-                    }
-                }
+                setUp(connections.getLast());
             }
             long rows = run(files, connections);
             command.commandLine()
@@ -88,6 +85,24 @@ public final class ImportCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    /** Rows go one by one, which is faster than a commit, and has no limit on the tablets. */
+    private void setUp(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            if (replace) {
+                statement.execute("SET minitable.duplicate_keys = 'replace'");
+            }
+            // A gateway of 0.5 has no such setting, and needs none.
+            boolean hasSetting;
+            try (ResultSet found =
+                    statement.executeQuery("SELECT 1 FROM pg_settings WHERE name = 'minitable.atomic'")) {
+                hasSetting = found.next();
+            }
+            if (hasSetting) {
+                statement.execute("SET minitable.atomic = off");
+            }
+        }
     }
 
     private long run(List<Path> files, List<Connection> connections) throws SQLException {

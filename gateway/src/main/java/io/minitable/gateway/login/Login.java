@@ -12,6 +12,7 @@ import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Output;
+import io.minitable.gateway.write.HeldCommit;
 import io.minitable.protocol.SqlRole;
 import io.minitable.query.execute.SeenWatermark;
 import io.minitable.query.fetch.Cancellation;
@@ -62,7 +63,7 @@ public final class Login {
                 () -> role(user, roleId),
                 database,
                 settings,
-                new Transaction(settings, memory, cluster.clock()),
+                new Transaction(settings, memory, cluster, HeldCommit::commitImplicit),
                 new SeenWatermark(),
                 temporaries.new OfSession(),
                 connection);

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the messages of the simple and the extended query protocols. */
@@ -65,6 +66,11 @@ final class Conversation {
         this.plans = plans;
         this.series = series;
         this.bound = new BoundPortal(portals, dispatcher);
+        output.settleTagsWith(() -> {
+            if (session.transaction().held().isRevisable()) {
+                dispatcher.commitHeld();
+            }
+        });
         this.handOvers = new HandOvers(
                 session.settings(), message -> output.warning(new SqlState("01000"), message), this::takeOver);
     }
@@ -101,6 +107,11 @@ final class Conversation {
         }
     }
 
+    /** For a Sync outside a block. */
+    void commit() {
+        dispatcher.commitHeld();
+    }
+
     /** For a Sync that leaves a block open, and its portals with it. */
     void startBoundPortal() {
         bound.start();
@@ -119,10 +130,12 @@ final class Conversation {
             List<Statement> rest = statements.subList(done, statements.size());
             int together = rest.size() > 1 ? runTogether(rest.iterator()) : 0;
             if (together == 0) {
+                session.transaction().noteStatement(rest.size() == 1);
                 runAlone(rest.getFirst());
             }
             done += Math.max(1, together);
         }
+        dispatcher.commitHeld();
     }
 
     /** Takes on what the server keeps for a pooler's next client, whose settings are in place. */
@@ -134,8 +147,17 @@ final class Conversation {
     private int runTogether(Iterator<Statement> statements) {
         return series.run(() -> statements.hasNext()
                 ? new WriteSeries.Candidate(
-                        new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null), output::commandComplete)
+                        new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null), this::complete)
                 : null);
+    }
+
+    /** Ends a statement's answer. While the commit may still change a count, that and all behind it wait. */
+    void complete(Supplier<String> tag) {
+        if (session.transaction().held().isRevisable()) {
+            output.commandCompleteLater(tag);
+        } else {
+            output.commandComplete(tag.get());
+        }
     }
 
     private void runAlone(Statement statement) {
@@ -262,7 +284,9 @@ final class Conversation {
         if (statement != null && !portal.hasStarted()) {
             memory.ensure(StatementMemory.toRun(statement, portal.parameterBytes()));
         }
-        if (session.connection().peek(1).stream().noneMatch(next -> next.type() == Frame.SYNC)) {
+        boolean isLast = session.connection().peek(1).stream().anyMatch(next -> next.type() == Frame.SYNC);
+        session.transaction().noteStatement(isLast);
+        if (!isLast) {
             session.transaction().expectMoreStatements();
         }
         execute(portal, maxRows, false);
@@ -297,7 +321,7 @@ final class Conversation {
                 @Nullable Object[] row = portal.next();
                 if (row == null) {
                     rows.finish();
-                    output.commandComplete(portal.tag(sent));
+                    complete(portal.tag(sent));
                     return;
                 }
                 rows.add(row);

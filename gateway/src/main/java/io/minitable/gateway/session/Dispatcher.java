@@ -152,6 +152,10 @@ final class Dispatcher {
                         }
                         Plan plan = plan(statement, portal.parameters(), context);
                         portals.grow(portal, memory.takeTreeBytes());
+                        if (statement instanceof Statement.Definition || statement instanceof Statement.Call) {
+                            // Outside a block these take effect at once, and must follow the writes before them.
+                            context.commitHeld();
+                        }
                         portal.start(plan);
                         return portal;
                     });
@@ -162,6 +166,26 @@ final class Dispatcher {
         } catch (RuntimeException failure) {
             onFailure.run();
             throw failure;
+        }
+    }
+
+    /** Commits the writes that a query string or a pipeline holds. */
+    void commitHeld() {
+        if (session.transaction().owesCommit()) {
+            var cancellation = new Cancellation();
+            long _ = activity.run(
+                    cancellation,
+                    session.settings().changeTimeout(),
+                    () -> new StatementContext(
+                                    services,
+                                    session,
+                                    new SessionNamespace(
+                                            services,
+                                            session,
+                                            services.cluster().catalog(),
+                                            cancellation),
+                                    cancellation)
+                            .commitHeld());
         }
     }
 

@@ -9,6 +9,7 @@ import io.minitable.gateway.wire.Output;
 import io.minitable.gateway.write.WriteGroup;
 import io.minitable.sql.syntax.Statement;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,7 @@ final class Pipeline {
     /** What one statement's frames asked for, and where they end. */
     private record Frames(@Nullable Prepared parsed, boolean described, int end) {}
 
-    private void answer(Frames frames, String tag) {
+    private void answer(Frames frames, Supplier<String> tag) {
         Output output = connection.output();
         for (; framesTaken < frames.end; framesTaken++) {
             connection.next();
@@ -120,7 +121,7 @@ final class Pipeline {
         if (frames.described) {
             output.signal(Output.Signal.NO_DATA);
         }
-        output.commandComplete(tag);
+        conversation.complete(tag);
     }
 
     private @Nullable Message read() {

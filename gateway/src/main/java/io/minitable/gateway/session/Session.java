@@ -119,6 +119,8 @@ final class Session implements Shortcut.Ending {
             case Frame.SYNC -> {
                 if (transaction.status() == Transaction.Status.IN_BLOCK) {
                     attempt(conversation::startBoundPortal);
+                } else if (transaction.owesCommit()) {
+                    attempt(conversation::commit);
                 }
                 ready();
             }

@@ -109,6 +109,7 @@ final class SessionCommands {
                     "DISCARD " + what.toUpperCase(Locale.ROOT) + " cannot run inside a transaction block");
         }
         if (hasTables) {
+            context.commitHeld();
             context.markWritten();
         }
         session.temporaries().discard();
@@ -145,7 +146,8 @@ final class SessionCommands {
                 session.warn(Transaction.NO_TRANSACTION, "there is no transaction in progress");
             }
             if (commit) {
-                transaction.sendHeld(block -> BlockCommit.run(block, context));
+                context.commitHeld();
+                transaction.commitBlock(block -> BlockCommit.run(block, context));
                 transaction.makeAlteration(context);
             }
             portals.endTransaction(commit);

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the single-row writes that follow each other in a pipeline or a query string together, as a {@link WriteGroup}.
+ * Runs the single-row writes that follow each other in a pipeline or a query string together, as a {@link WriteGroup}.
  * Whatever else is left to be run in the ordinary way. One session has one of these.
  */
 final class WriteSeries {
@@ -35,7 +35,7 @@ final class WriteSeries {
      *
      * @param onDone answers the client, given the command tag
      */
-    record Candidate(Portal portal, Consumer<String> onDone) {}
+    record Candidate(Portal portal, Consumer<Supplier<String>> onDone) {}
 
     private final Services services;
     private final SessionState session;
@@ -142,7 +142,7 @@ final class WriteSeries {
         }
 
         @Override
-        public void succeeded(int statement, String tag) {
+        public void succeeded(int statement, Supplier<String> tag) {
             services.meters().statements().increment();
             services.meters().writeLatency().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             members.get(statement).onDone.accept(tag);

@@ -25,6 +25,9 @@ public final class KnownSettings {
     public static final String BY_KEY = "by_key";
     public static final String TRANSACTIONS = "minitable.transactions";
     public static final String BUFFERED = "buffered";
+    public static final String REFUSE = "refuse";
+    public static final String ATOMIC = "minitable.atomic";
+    public static final String ON = "on";
     public static final String DUPLICATE_KEYS = "minitable.duplicate_keys";
     public static final String REPLACE = "replace";
     static final String DATE_STYLE = "ISO, MDY";
@@ -46,18 +49,28 @@ public final class KnownSettings {
         "read committed", "repeatable read", "serializable", "read uncommitted"
     };
 
-    /** A setting with two choices, of which the first is the default. */
-    record Switch(String name, List<String> choices) {}
+    /** A setting with a few choices, whose places are how a pooler carries them. */
+    record Switch(Setting setting, List<String> choices) {
+        Switch(String name, String initial, String... choices) {
+            this(new Setting(name, initial, Setting.oneOf(name, choices).normalize()), List.of(choices));
+        }
+
+        String name() {
+            return setting.name();
+        }
+    }
 
     /**
-     * Those that say how a session writes. Each second choice lets loaders run unchanged or faster, and is off because it gives up
-     * something of PostgreSQL's: a batch's order, an atomic commit, or the error for a key that exists. Turn them on for a loader's role.
-     * See {@code journal/single-statements-and-scattered-batches.md} and {@code journal/buffered-blocks.md}.
+     * Those that say how a session writes. {@code by_key} and {@code atomic = off} load faster, and {@code replace} lets a loader's tasks be
+     * retried. They are off because each gives up something of PostgreSQL's: that a failure leaves no row, or the error for a key that
+     * exists. Turn them on for a loader's role. {@code buffered} differs from the default only until an upgrade is finished. See
+     * {@code journal/one-path-for-a-write.md} and {@code journal/single-statements-and-scattered-batches.md}.
      */
     static final List<Switch> SWITCHES = List.of(
-            new Switch(BATCH_ORDER, List.of("strict", BY_KEY)),
-            new Switch(TRANSACTIONS, List.of("refuse", BUFFERED)),
-            new Switch(DUPLICATE_KEYS, List.of("refuse", REPLACE)));
+            new Switch(BATCH_ORDER, "strict", "strict", BY_KEY),
+            new Switch(TRANSACTIONS, "atomic", REFUSE, BUFFERED, "atomic"),
+            new Switch(DUPLICATE_KEYS, REFUSE, REFUSE, REPLACE),
+            new Switch(Setting.flag(ATOMIC, ON), List.of(ON, "off")));
 
     /** Clients are told whenever one of these changes. */
     static final List<Setting> REPORTED = List.of(
@@ -132,8 +145,7 @@ public final class KnownSettings {
 
     static {
         Stream.concat(REPORTED.stream(), UNREPORTED.stream()).forEach(setting -> BY_NAME.put(setting.name(), setting));
-        SWITCHES.forEach(each -> BY_NAME.put(
-                each.name(), Setting.oneOf(each.name(), each.choices().toArray(String[]::new))));
+        SWITCHES.forEach(each -> BY_NAME.put(each.name(), each.setting()));
     }
 
     private KnownSettings() {}

@@ -57,8 +57,8 @@ record PooledSettings(
 
     private static final String LAST_PLACES = "(?:([0-9]{1,18})(?:[+]([0-9a-z]{1,11}))?)?[|]([0-9a-z]{1,11})?";
 
-    private static final Pattern REPORT = Pattern.compile("((?:[^|]*[|]){%d})([-01]{%d})?([we])?[|]%s"
-            .formatted(1 + SPELLED.size(), KnownSettings.SWITCHES.size(), LAST_PLACES));
+    private static final Pattern REPORT = Pattern.compile(
+            "((?:[^|]*[|]){%d})([-01][-012][-01][01]?)?([we])?[|]%s".formatted(1 + SPELLED.size(), LAST_PLACES));
 
     /** An optional suffix. Other poolers set a report back in their own spelling, which must work if the client has set nothing of Minitable's. */
     static final String SUFFIX_WITHOUT_SETTINGS = "(?:[|]{" + (SPELLED.size() + 1) + "}[we]?[|]" + LAST_PLACES + ")?";
@@ -95,7 +95,11 @@ record PooledSettings(
                         ? Integer.toString(each.choices().indexOf(session.get(each.name())))
                         : Character.toString(UNSET))
                 .collect(Collectors.joining());
-        return packed.chars().allMatch(choice -> choice == UNSET) ? "" : packed;
+        if (packed.chars().allMatch(choice -> choice == UNSET)) {
+            return "";
+        }
+        // A gateway of 0.5 reads three.
+        return packed.endsWith(Character.toString(UNSET)) ? packed.substring(0, packed.length() - 1) : packed;
     }
 
     private static String quietLevel(SessionSettings settings) {
@@ -131,7 +135,7 @@ record PooledSettings(
                 values.put(SPELLED.get(i), spelled.get(i + 1));
             }
         }
-        for (int i = 0; parts.group(2) != null && i < KnownSettings.SWITCHES.size(); i++) {
+        for (int i = 0; parts.group(2) != null && i < parts.group(2).length(); i++) {
             char choice = parts.group(2).charAt(i);
             if (choice != UNSET) {
                 KnownSettings.Switch each = KnownSettings.SWITCHES.get(i);

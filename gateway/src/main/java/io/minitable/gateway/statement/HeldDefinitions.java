@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +42,11 @@ public final class HeldDefinitions {
     private final List<Definition> definitions = new ArrayList<>();
     private final Map<CreateTable, List<String>> callsByCreation =
             new MapMaker().weakKeys().makeMap();
-    private final Consumer<String> onChange;
+
     private long lastId;
     private @Nullable Applied applied;
 
-    /** @param onChange is told the name in each definition */
-    HeldDefinitions(Consumer<String> onChange) {
-        this.onChange = onChange;
-    }
+    HeldDefinitions() {}
 
     /** Whether the table exists only in a block. */
     public static boolean isHeld(long tableId) {
@@ -75,7 +71,7 @@ public final class HeldDefinitions {
             throw SqlState.LIMIT_EXCEEDED.error("a block can hold at most " + MAX_DEFINITIONS + " definitions");
         }
         definitions.add(new Definition(name, idOf(name, seen), after, creation));
-        onChange.accept(name);
+
         applied = null;
     }
 

@@ -52,8 +52,12 @@ public final class Queries {
                     () -> Result.of("EXPLAIN", Rows.map(tablesOf(bound), name -> Rows.row(name))));
         }
         return new Plan(bound.parameterTypes(), Plan.textFields("QUERY PLAN"), () -> {
-            context.held().requireUnwritten(bound.relation());
-            List<String> lines = new ArrayList<>(context.services().queries().explain(bound, context.queryContext()));
+            List<String> lines;
+            try (OwnRows own = OwnRows.of(
+                    context, bound.relation(), context.session().settings().reads())) {
+                lines = new ArrayList<>(
+                        context.services().queries().explain(own.applyTo(bound), context.queryContext()));
+            }
             if (analyzes) {
                 lines.addAll(Analysis.of(bound, context));
             }

@@ -36,6 +36,7 @@ public final class SentWrites {
 
     private static final Duration GRACE = Duration.ofSeconds(1);
 
+    private static final Duration LONGEST_WAIT_FOR_COMMIT = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** Without the controllers, the clock's lower bound stands still. Any receipt has passed so long after it was handed over. */
@@ -48,6 +49,9 @@ public final class SentWrites {
     }
 
     private final List<Batch> batches = new ArrayList<>();
+    /** For each commit in doubt, what completes once its outcome stands. */
+    private final List<CompletableFuture<?>> commits = new ArrayList<>();
+
     private final ClusterClock clock;
     private final Caller caller = new Caller();
     private WriteLease lease;
@@ -80,6 +84,16 @@ public final class SentWrites {
         return results;
     }
 
+    /** Notes that a commit's rows are about to be given to the client. */
+    public void noteStaging() {
+        isLeaseUsed = true;
+    }
+
+    /** Notes a commit that was given up in doubt. */
+    public void addCommit(CompletableFuture<?> settled) {
+        commits.add(settled);
+    }
+
     /** Notes that writes to keys that are not known here may still take effect. The session's next statement waits out their deadline. */
     public void addUnknown() {
         receipt = Math.max(receipt, lease.end());
@@ -108,6 +122,7 @@ public final class SentWrites {
         if (next != receipt) {
             receipt = next;
             batches.clear();
+            commits.clear();
             handedOverNanos = next == 0 ? OptionalLong.empty() : OptionalLong.of(System.nanoTime());
         }
     }
@@ -123,11 +138,12 @@ public final class SentWrites {
 
     private void forgetSettled() {
         batches.removeIf(Batch::isSettled);
+        commits.removeIf(CompletableFuture::isDone);
     }
 
     public boolean areSettled() {
         forgetSettled();
-        return batches.isEmpty() && !awaitsReceipt();
+        return batches.isEmpty() && commits.isEmpty() && !awaitsReceipt();
     }
 
     /**
@@ -147,6 +163,13 @@ public final class SentWrites {
     void settle(Cancellation cancellation) {
         while (awaitsReceipt()) {
             cancellation.pause(POLL);
+        }
+        for (CompletableFuture<?> commit : commits) {
+            if (!cancellation.awaitAny(List.of(commit), LONGEST_WAIT_FOR_COMMIT)) {
+                throw SqlState.UNAVAILABLE.error(
+                        "an earlier commit of this connection may still take effect, so this statement was not run",
+                        "Try again, or use another connection for work that need not follow that commit.");
+            }
         }
         while (!areSettled()) {
             Batch batch = batches.getFirst();

@@ -78,7 +78,7 @@ public record SessionState(
         transaction.requireWritable(command, false);
     }
 
-    /** The same for a change that a buffered block can hold. */
+    /** The same for a change that a block can hold. */
     public void requireMayWrite(Privilege needed, String command) {
         require(needed, command);
         transaction.requireWritable(command, true);

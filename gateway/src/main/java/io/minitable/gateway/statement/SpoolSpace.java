@@ -35,6 +35,10 @@ public final class SpoolSpace {
                 StandardOpenOption.DELETE_ON_CLOSE);
     }
 
+    long capacityBytes() {
+        return capacity.getAsLong();
+    }
+
     public void reserve(long bytes) {
         long capacityBytes = capacity.getAsLong();
         if (usedBytes.addAndGet(bytes) > capacityBytes) {

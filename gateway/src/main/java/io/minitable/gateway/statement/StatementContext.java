@@ -2,9 +2,11 @@ package io.minitable.gateway.statement;
 
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.query.execute.Notice;
 import io.minitable.query.execute.QueryContext;
 import io.minitable.query.execute.QueryResult;
@@ -31,11 +33,9 @@ import io.minitable.sql.tree.Table;
 import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -50,13 +50,16 @@ public final class StatementContext {
 
     private final Namespace namespace;
     private final Cancellation cancellation;
-    private Set<String> queriedTables = Set.of();
+
     private boolean repeatable = true;
     private Predicate<Catalog> keepsMeaning = _ -> true;
     private boolean areRowsPutOff;
     private boolean ignoresSnapshot;
     private @Nullable BlockSnapshot ownSnapshot;
     private @Nullable WatermarkPin ownPin;
+
+    /** As they were when the statement pinned its snapshot. */
+    private @Nullable OwnRows ownRows;
 
     public StatementContext(Services services, SessionState session, Namespace namespace, Cancellation cancellation) {
         this.services = services;
@@ -108,6 +111,55 @@ public final class StatementContext {
     public void markWritten() {
         markUnrepeatable();
         session.transaction().markWritten();
+    }
+
+    /** Notes that the transaction holds a write of the statement. */
+    public void markHeld() {
+        markUnrepeatable();
+        session.settings().fixModes();
+    }
+
+    /**
+     * Outside a block, commits what the transaction holds, and returns the commit timestamp, or 0 if nothing was written. If more
+     * statements follow, they can no longer be undone together with these.
+     */
+    public long commitHeld() {
+        try {
+            return session.transaction().commitImplicit(this);
+        } catch (RuntimeException failure) {
+            markUnrepeatable();
+            throw failure;
+        }
+    }
+
+    /** A context for other work within the time of this statement, whose writes do not keep this one from starting again. */
+    StatementContext sibling() {
+        return new StatementContext(services, session, namespace, cancellation);
+    }
+
+    /** Outside a block, commits what the transaction holds if a write to this table cannot join it. */
+    public void prepareToWrite(io.minitable.client.Table table) {
+        if (!held().isEmpty()
+                && !isInBlock()
+                && !(session.transaction().spansStatements() && held().takes(table, services.spools()))) {
+            commitHeld();
+        }
+    }
+
+    /** For a statement that reads these rows' commit timestamps. A block is refused if it has written one, and any other transaction commits. */
+    public void requireCommitted(long tableId, List<Key> keys) {
+        if (!held().hasAny(tableId, keys)) {
+            return;
+        } else if (isInBlock()) {
+            throw noTimestampYet();
+        }
+        commitHeld();
+    }
+
+    public static MinitableException noTimestampYet() {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "a row has no " + TableSchema.COMMIT_TIMESTAMP + " until its block is committed",
+                "Use autocommit, or read it after COMMIT.");
     }
 
     /** The name in the catalog of a table that users may change. */
@@ -179,18 +231,13 @@ public final class StatementContext {
         return held().definitions().applyTo(services.controllers().newestCatalog(cancellation));
     }
 
-    /** Whether writes are {@link #held}, and not sent. */
+    /** Whether the transaction began with {@code BEGIN}. */
     public boolean isInBlock() {
         return session.transaction().status() != Transaction.Status.NO_BLOCK;
     }
 
     public HeldBlock held() {
         return session.transaction().held();
-    }
-
-    /** Inside a block, the names in the catalog of the tables that the statement has queried so far. */
-    Set<String> queriedTables() {
-        return queriedTables;
     }
 
     public Catalog.Table definitionOf(long tableId, String name) {
@@ -232,7 +279,11 @@ public final class StatementContext {
     }
 
     static boolean readsStoredTable(BoundQuery query) {
-        return Trees.scans(query.relation()).stream().anyMatch(scan -> scan.table() instanceof Table.Stored);
+        return readsStoredTable(query.relation());
+    }
+
+    private static boolean readsStoredTable(Relation query) {
+        return Trees.scans(query).stream().anyMatch(scan -> scan.table() instanceof Table.Stored);
     }
 
     public QueryContext queryContext() {
@@ -251,17 +302,18 @@ public final class StatementContext {
 
     /** Makes all the statement's queries from now on, which are parts of this one, read one state. The caller closes the result. */
     public BlockSnapshot pin(Relation query) {
-        held().requireUnwritten(query);
-        ownSnapshot = services.queries().pin(query, queryContext());
+        try (OwnRows own = OwnRows.of(this, query, session.settings().reads())) {
+            ownRows = own;
+            Relation seen = own.applyTo(query);
+            ownSnapshot = readsStoredTable(seen) ? services.queries().pin(seen, queryContext()) : new BlockSnapshot();
+        }
         ownPin = Objects.requireNonNullElseGet(session.transaction().pin(), WatermarkPin::new);
         return ownSnapshot;
     }
 
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
-        Rows rows = query(query, session.settings().reads());
-        held().noteQueried(queriedTables);
-        return rows;
+        return query(query, session.settings().reads());
     }
 
     private Rows query(BoundQuery query, ReadSettings reads) {
@@ -288,16 +340,15 @@ public final class StatementContext {
     }
 
     private QueryResult start(BoundQuery query, ReadSettings reads) {
-        held().requireUnwritten(query.relation());
-        if (isInBlock()) {
-            Catalog catalog = services.cluster().catalog();
-            queriedTables = new HashSet<>(queriedTables);
-            for (Relation.Scan scan : Trees.scans(query.relation())) {
-                if (scan.table() instanceof Table.Stored stored) {
-                    catalog.table(stored.id()).ifPresent(table -> queriedTables.add(table.name()));
-                }
-            }
+        if (ownRows != null) {
+            return startSeeing(ownRows.applyTo(query), reads);
         }
+        try (OwnRows own = OwnRows.of(this, query.relation(), reads)) {
+            return startSeeing(own.applyTo(query), reads);
+        }
+    }
+
+    private QueryResult startSeeing(BoundQuery query, ReadSettings reads) {
         LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
         try {
             return services.queries().open(query, queryContext(rename.restrict(reads)));

@@ -163,7 +163,8 @@ public final class TemporaryTables {
             version++;
         }
 
-        void charge(List<Write> writes) {
+        /** Counts these writes against the session's limit, and fails once that is passed. */
+        public void charge(List<Write> writes) {
             writtenBytes += writes.stream()
                     .mapToLong(write ->
                             (long) write.key().bytes().length + write.value().size())

@@ -1,5 +1,8 @@
 package io.minitable.gateway.statement;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
@@ -7,7 +10,7 @@ import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.query.execute.WatermarkPin;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,8 +29,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What PostgreSQL would treat as one transaction: a BEGIN block, or else one query string or pipeline. Minitable
- * cannot roll back writes, so in a block it refuses or {@linkplain HeldBlock holds} them, and elsewhere owns up with 40003 when PostgreSQL would have undone one.
+ * A transaction: a BEGIN block, or else one query string or pipeline. Its writes are {@linkplain HeldBlock held}, and committed together
+ * at its end. What a block cannot hold is refused. Outside one it takes effect at once, with all that came before it, and a later error
+ * then owns up with 40003, since PostgreSQL would have undone that.
  */
 public final class Transaction {
     public static final SqlState NO_TRANSACTION = new SqlState("25P01");
@@ -52,6 +57,12 @@ public final class Transaction {
         public char code() {
             return code;
         }
+    }
+
+    /** Commits the rows of an implicit block. */
+    public interface Committer {
+        /** Returns the commit timestamp, or 0 if nothing was written. */
+        long commit(HeldBlock block, StatementContext context);
     }
 
     private record Savepoint(
@@ -80,14 +91,26 @@ public final class Transaction {
     private final BlockSnapshot snapshot = new BlockSnapshot();
     private final SentWrites sentWrites;
     private @Nullable BlockDefinitions definitions;
-    private HeldBlock held = new HeldBlock();
-    private boolean isSendingHeld;
+    private final MemoryAccount memory;
+    private final Cluster cluster;
+    private final Committer committer;
+    private HeldBlock held;
+
+    /** Whether the statement that is running is known to be the last before the client is told that the server is ready. */
+    private boolean isLastStatement;
+
+    /** Why writes that were held are gone, until the client has been told. */
+    private @Nullable RuntimeException failedCommit;
 
     /** An ALTER TABLE that waits for the commit. It is the block's only change and its last statement, so no row is held, or read, in two shapes. */
     private @Nullable Consumer<StatementContext> alteration;
 
-    public Transaction(SessionSettings settings, MemoryAccount memory, ClusterClock clock) {
-        this.sentWrites = new SentWrites(clock);
+    public Transaction(SessionSettings settings, MemoryAccount memory, Cluster cluster, Committer committer) {
+        this.memory = memory;
+        this.cluster = cluster;
+        this.committer = committer;
+        this.held = new HeldBlock(memory);
+        this.sentWrites = new SentWrites(cluster.clock());
         this.settingsMemory = memory.claim(Use.KEPT);
         this.settings = settings;
         this.settingsAtStart = settings.snapshot();
@@ -154,7 +177,7 @@ public final class Transaction {
         }
     }
 
-    private boolean isRepeatable() {
+    boolean isRepeatable() {
         return !settings.get(KnownSettings.ISOLATION).startsWith("read ");
     }
 
@@ -166,52 +189,100 @@ public final class Transaction {
     }
 
     void requireWritable(String command, boolean canBeHeld) {
-        if (status != Status.NO_BLOCK) {
-            requireHoldable(command, canBeHeld);
-        }
         if (settings.get(KnownSettings.READ_ONLY).equals("on")) {
             throw new SqlState("25006").error("cannot execute " + command + " in a read-only transaction");
+        }
+        if (status != Status.NO_BLOCK) {
+            requireHoldable(command, canBeHeld);
         }
         // The write would not start from the rows that the transaction has read, and its later reads would not see it.
         requireIsolationKept(command, () -> !snapshot.hasBegun());
     }
 
     private void requireHoldable(String command, boolean canBeHeld) {
-        if (!canBeHeld
-                || status == Status.FAILED
-                || !settings.get(KnownSettings.TRANSACTIONS).equals(KnownSettings.BUFFERED)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    command + " cannot run inside a transaction block, because it could not be rolled back",
-                    canBeHeld
-                            ? "Use autocommit, or SET minitable.transactions = buffered, which holds writes until a COMMIT that is not atomic."
-                            : "Use autocommit.");
+        Optional<String> hint = canBeHeld && status != Status.FAILED ? whyNoWrites() : Optional.of("Use autocommit.");
+        if (hint.isPresent()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(command + " cannot run inside a transaction block", hint.get());
         }
         // The block's other statements may read or write other rows.
         requireIsolationKept(command, () -> false);
     }
 
-    /** Empty outside a block. */
+    private Optional<String> whyNoWrites() {
+        String blocks = settings.get(KnownSettings.TRANSACTIONS);
+        if (blocks.equals(KnownSettings.REFUSE)) {
+            return Optional.of("Use autocommit, or RESET minitable.transactions.");
+        }
+        return blocks.equals(KnownSettings.BUFFERED) || Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
+                ? Optional.empty()
+                : Optional.of(
+                        "Commits are atomic once the upgrade is finished. Until then use autocommit, or SET minitable.transactions = buffered.");
+    }
+
+    /** Whether the rows of a statement take effect together, and not one by one. */
+    public boolean commitsAtomically() {
+        return Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
+                && settings.get(KnownSettings.ATOMIC).equals(KnownSettings.ON);
+    }
+
+    /** Whether those of a whole query string or pipeline do. */
+    public boolean spansStatements() {
+        return commitsAtomically() && !settings.get(KnownSettings.BATCH_ORDER).equals(KnownSettings.BY_KEY);
+    }
+
+    /** Notes whether the next statement is the last of its query string or pipeline. If that is not known, it is not. */
+    public void noteStatement(boolean isLast) {
+        isLastStatement = isLast;
+    }
+
+    /** Whether the transaction is to be committed as soon as the running statement has made its changes. */
+    public boolean endsWithStatement() {
+        return status == Status.NO_BLOCK && (isLastStatement || !spansStatements());
+    }
+
+    /** Whether the running statement's writes have to be committed together with others. */
+    public boolean holdsNextWrite() {
+        return !endsWithStatement() || !held.isEmpty();
+    }
+
     public HeldBlock held() {
         return held;
     }
 
-    /** Sends what the block holds. That ends the block whatever comes of it, and an error then tells of what stays written. */
-    public void sendHeld(Consumer<HeldBlock> sender) {
-        if (!held.isEmpty()) {
-            try (HeldBlock block = held) {
-                held = new HeldBlock();
+    /** Whether {@link StatementContext#commitHeld} has anything to do. */
+    public boolean owesCommit() {
+        return status == Status.NO_BLOCK && (!held.isEmpty() || failedCommit != null);
+    }
+
+    long commitImplicit(StatementContext context) {
+        if (failedCommit != null) {
+            throw failedCommit;
+        } else if (!owesCommit()) {
+            return 0;
+        }
+        try (HeldBlock block = takeHeld()) {
+            return committer.commit(block, context.sibling());
+        } catch (RuntimeException failure) {
+            // Whoever puts this error off must not be left with a transaction that seems to have succeeded.
+            failedCommit = failure;
+            throw failure;
+        }
+    }
+
+    /** Commits what a block holds. That ends the block whatever comes of it. */
+    public void commitBlock(Consumer<HeldBlock> blockCommitter) {
+        if (status != Status.NO_BLOCK && !held.isEmpty()) {
+            try (HeldBlock block = takeHeld()) {
                 status = Status.NO_BLOCK;
-                block.end();
-                isSendingHeld = true;
-                sender.accept(block);
-            } finally {
-                isSendingHeld = false;
+                blockCommitter.accept(block);
             }
         }
     }
 
-    public boolean isSendingHeld() {
-        return isSendingHeld;
+    private HeldBlock takeHeld() {
+        HeldBlock block = held;
+        held = new HeldBlock(memory);
+        return block;
     }
 
     public void holdAlteration(Consumer<StatementContext> atCommit) {
@@ -237,7 +308,7 @@ public final class Transaction {
                 "Commit first, or use autocommit.");
     }
 
-    /** As {@link #sendHeld}, it ends the block whatever comes of it. */
+    /** As {@link #commitBlock}, it ends the block whatever comes of it. */
     public void makeAlteration(StatementContext commit) {
         Consumer<StatementContext> due = alteration;
         if (due != null) {
@@ -254,7 +325,7 @@ public final class Transaction {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "this " + command + " cannot run at the isolation level "
                             + settings.get(KnownSettings.ISOLATION).toUpperCase(Locale.ROOT)
-                            + ", because there are no transactions across rows",
+                            + ", which only reads, and writes of one row, can keep",
                     "Use READ COMMITTED, or write one row by its key, in autocommit and without reading a table.");
         }
     }
@@ -271,7 +342,7 @@ public final class Transaction {
         return isFirst;
     }
 
-    /** Inside a block the write is only held. */
+    /** Notes that something has taken effect. Inside a block it is only held. */
     public void markWritten() {
         written |= status == Status.NO_BLOCK;
         settings.fixModes();
@@ -287,20 +358,25 @@ public final class Transaction {
         }
     }
 
-    /** PostgreSQL takes the earlier statements of a query string or a pipeline into the block, which could then not be rolled back. */
+    /** As in PostgreSQL, the block takes in the earlier statements of its query string or pipeline. It cannot if they have taken effect. */
     public void begin() {
+        if (failedCommit != null) {
+            throw failedCommit;
+        }
         if (written) {
             throw SqlState.OUTCOME_UNKNOWN.error(
                     "BEGIN cannot take in the writes before it, which stay written",
                     "Put a COMMIT before it, or send it by itself.");
         }
         settings.holdModes();
-        held = status == Status.NO_BLOCK ? new HeldBlock() : held;
+        held.makeExplicit();
         status = Status.IN_BLOCK;
         start = start();
     }
 
     public void commit() {
+        checkState(
+                held.isEmpty() && failedCommit == null, "a transaction has ended with writes that were not committed");
         hasCommittedWrites |= written;
         settings.commit();
         end();
@@ -342,7 +418,7 @@ public final class Transaction {
         return SqlState.OUTCOME_UNKNOWN.error(
                 "some writes stay in place, although this failed: " + cause.getMessage() + " (SQLSTATE "
                         + cause.state().code() + ")",
-                "Minitable cannot roll back. Read the rows to see what was written, or repeat the write with ON CONFLICT or minitable.duplicate_keys = 'replace'.");
+                "They were not one atomic commit. Read the rows to see what was written, or repeat the write with ON CONFLICT or minitable.duplicate_keys = 'replace'.");
     }
 
     public void save(String name, long portalsOpened) {
@@ -401,9 +477,9 @@ public final class Transaction {
         pin = null;
         definitions = null;
         alteration = null;
-        if (!held.isEmpty()) {
-            held.close();
-            held = new HeldBlock();
+        failedCommit = null;
+        if (!held.isEmpty() || !held.isImplicit()) {
+            takeHeld().close();
         }
         settings.freeModes();
         snapshot.close();

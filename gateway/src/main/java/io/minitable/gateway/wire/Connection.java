@@ -309,7 +309,7 @@ public final class Connection {
         releaseInUse();
         frames.forEach(this::release);
         frames.clear();
-        output.flushWithoutWaiting();
+        output.flushAtClose();
         Future<?> timeout = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
         onDisconnect(() -> timeout.cancel(false));
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);

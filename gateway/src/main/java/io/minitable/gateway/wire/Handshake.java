@@ -139,7 +139,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         if (cause instanceof MinitableException refusal) {
             Output farewell = new Output((bytes, awaitRoom) -> send(context, bytes));
             farewell.fatal(refusal);
-            farewell.flushWithoutWaiting();
+            farewell.flushAtClose();
         } else if (!(cause instanceof IOException)) {
             LOG.warn("Closing the SQL connection from {}", context.channel().remoteAddress(), thrown);
         }

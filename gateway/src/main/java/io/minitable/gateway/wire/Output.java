@@ -10,12 +10,19 @@ import io.minitable.types.SqlType;
 import io.minitable.types.value.PgType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Writes the server's messages, and gathers them into few packets. For one thread at a time. */
 public final class Output {
     private static final int FLUSH_BYTES = 64 << 10;
+
+    /** So much may wait behind a tag that is not final yet. */
+    private static final int MAX_DEFERRED_BYTES = 1 << 20;
+
+    private static final int TAG_BYTES = 16;
     private static final int INITIAL_BYTES = 512;
 
     /** Where full buffers go. */
@@ -54,7 +61,12 @@ public final class Output {
         }
     }
 
+    /** A CommandComplete that belongs at this place in the buffer. */
+    private record Deferred(int index, Supplier<String> tag) {}
+
     private final Sink sink;
+    private List<Deferred> deferred = new ArrayList<>();
+    private Runnable settler = () -> {};
     private ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES);
     private int lengthIndex;
     private boolean holdsBack;
@@ -152,9 +164,36 @@ public final class Output {
     }
 
     public void commandComplete(String tag) {
+        writeTag(tag);
+        end();
+    }
+
+    private void writeTag(String tag) {
         begin('C');
         string(tag);
-        end();
+        setLength();
+    }
+
+    /** As {@link #commandComplete}, for a tag that may still change. It is asked for when it has to be sent, once the settler has run. */
+    public void commandCompleteLater(Supplier<String> tag) {
+        deferred.add(new Deferred(buffer.writerIndex(), tag));
+        flushIfFull();
+    }
+
+    /** Sets what makes the deferred tags final. Its error is that of whatever has made the buffer leave. */
+    public void settleTagsWith(Runnable newSettler) {
+        settler = newSettler;
+    }
+
+    private void writeDeferredTags() {
+        ByteBuf gathered = buffer;
+        buffer = Unpooled.buffer(gathered.readableBytes() + TAG_BYTES * deferred.size());
+        for (Deferred each : deferred) {
+            buffer.writeBytes(gathered, each.index() - gathered.readerIndex());
+            writeTag(each.tag().get());
+        }
+        buffer.writeBytes(gathered);
+        deferred = new ArrayList<>();
     }
 
     public void copyStart(boolean fromClient, boolean binary, int columns) {
@@ -233,7 +272,7 @@ public final class Output {
             holdsBack = false;
         }
         int bytes = buffer.readableBytes();
-        flushWithoutWaiting();
+        send(false);
         return bytes;
     }
 
@@ -242,11 +281,17 @@ public final class Output {
         sink.send(Unpooled.EMPTY_BUFFER, true);
     }
 
-    void flushWithoutWaiting() {
+    /** For a connection that ends, and so commits nothing more. */
+    void flushAtClose() {
+        settler = () -> {};
         send(false);
     }
 
     private void send(boolean awaitRoom) {
+        if (!deferred.isEmpty()) {
+            settler.run();
+            writeDeferredTags();
+        }
         if (buffer.isReadable()) {
             ByteBuf full = buffer;
             buffer = Unpooled.buffer(full.readableBytes() < FLUSH_BYTES ? INITIAL_BYTES : 2 * FLUSH_BYTES);
@@ -270,7 +315,12 @@ public final class Output {
 
     private void end() {
         setLength();
-        if (buffer.readableBytes() >= FLUSH_BYTES && !holdsBack) {
+        flushIfFull();
+    }
+
+    private void flushIfFull() {
+        int limitBytes = deferred.isEmpty() ? FLUSH_BYTES : MAX_DEFERRED_BYTES - TAG_BYTES * deferred.size();
+        if (buffer.readableBytes() >= limitBytes && !holdsBack) {
             flush();
         }
     }

@@ -1,10 +1,13 @@
 package io.minitable.gateway.write;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import io.minitable.client.Write;
 import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
+import java.io.IOException;
 
 /**
  * What a statement wants to do to one row.
@@ -17,7 +20,7 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
     private static final int OVERHEAD_BYTES = 32;
 
     /** Its objects, and those that follow it while it is sent. */
-    private static final int HEAP_OVERHEAD_BYTES = 300;
+    static final int HEAP_OVERHEAD_BYTES = 300;
 
     static Change of(Mutation.Kind kind, Key key, ByteString value, long ifTimestamp) {
         return of(new Write(kind, key, value, ifTimestamp));
@@ -32,6 +35,11 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
         return of(Mutation.Kind.UPDATE, key, ByteString.EMPTY, 0);
     }
 
+    /** Stands for a row that its statement has left alone. */
+    static Change check(Key key) {
+        return of(Mutation.Kind.CHECK, key, ByteString.EMPTY, 0);
+    }
+
     Key key() {
         return write.key();
     }
@@ -40,9 +48,9 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
         return image.isEmpty() ? write.value() : image;
     }
 
-    /** All that is needed of one that has missed. */
-    Change withoutCells() {
-        return of(write.kind(), key(), ByteString.EMPTY, 0).withProposed(proposed);
+    /** All that is needed to make it anew from its row. */
+    Change toBeRead() {
+        return toRead(key()).withProposed(proposed);
     }
 
     Change naming(CellSet cells) {
@@ -59,6 +67,41 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
 
     Change committedAt(long commitTimestamp) {
         return new Change(write, image, ByteString.EMPTY, commitTimestamp);
+    }
+
+    /** Whether its key has a row once it has been applied. */
+    boolean leavesRow() {
+        return write.kind() != Premise.of(write).leavingNone;
+    }
+
+    /** Whether it can miss. */
+    boolean isConditional() {
+        return Premise.of(write) != Premise.NONE;
+    }
+
+    void writeTo(CodedOutputStream out) throws IOException {
+        out.writeEnumNoTag(write.kind().getNumber());
+        out.writeByteArrayNoTag(key().bytes());
+        out.writeBytesNoTag(write.value());
+        out.writeInt64NoTag(write.ifCommitTimestamp());
+        CellSet named = write.namedCells();
+        out.writeBoolNoTag(named != null);
+        if (named != null) {
+            out.writeBytesNoTag(named.bits());
+        }
+        out.writeBytesNoTag(image);
+        out.writeBytesNoTag(proposed);
+        out.writeInt64NoTag(timestamp);
+    }
+
+    static Change readFrom(CodedInputStream in) throws IOException {
+        Write write = new Write(
+                Mutation.Kind.forNumber(in.readEnum()), Key.wrap(in.readByteArray()), in.readBytes(), in.readInt64());
+        return new Change(
+                in.readBool() ? write.naming(new CellSet(in.readBytes())) : write,
+                in.readBytes(),
+                in.readBytes(),
+                in.readInt64());
     }
 
     boolean isPatch() {

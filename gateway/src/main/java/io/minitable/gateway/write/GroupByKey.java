@@ -2,6 +2,7 @@ package io.minitable.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Statements that keep their order only where they have the same key, so that all tablets can commit at once. That makes a
- * scattered batch tens of times faster. It is off unless a session asks for it with {@code minitable.batch_order}, since
- * timestamps no longer rise from one key to the next, and statements behind one that fails may be applied. Turn it on for
- * batches whose rows are independent. Inside a block nothing is sent yet, so it is always used there. See {@code journal/single-statements-and-scattered-batches.md}.
+ * scattered batch faster than an atomic one. It is off unless a session asks for it with {@code minitable.batch_order}, since
+ * a batch that fails may leave any of its rows. Turn it on for batches whose rows are independent, and can be sent again.
+ * See {@code journal/single-statements-and-scattered-batches.md}.
  *
  * <p>It goes in waves. Each has, for each key, the first statements that are left, up to one that may have to be done again.
  */
@@ -55,7 +56,7 @@ final class GroupByKey extends WriteGroup {
             int answeredBefore = answered;
             sendWave(nextWave(), progress);
             for (; answered < end && tags[answered] != null; answered++) {
-                progress.succeeded(answered, requireNonNull(tags[answered]));
+                progress.succeeded(answered, Suppliers.ofInstance(requireNonNull(tags[answered])));
             }
             fruitlessWaves = answered > answeredBefore ? 0 : fruitlessWaves + 1;
             Sender.giveWay(fruitlessWaves);
@@ -100,7 +101,8 @@ final class GroupByKey extends WriteGroup {
         progress.await(() -> {
             List<Integer> sent = new ArrayList<>();
             List<Change> changes = changes(wave, stored, sent);
-            List<CompletableFuture<WriteResult>> results = sendAll(changes, i -> statements.get(sent.get(i)));
+            List<CompletableFuture<WriteResult>> results =
+                    context.send(table, changes.stream().map(Change::write).toList(), table::writeAll);
             Outcomes outcomes = Outcomes.await(context, changes, results);
             for (int i = 0; i < sent.size(); i++) {
                 settle(sent.get(i), results.get(i));

@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The three kinds of INSERT: plain, DO NOTHING and DO UPDATE. Each returns the number of rows written. */
+/** The three kinds of INSERT: plain, DO NOTHING and DO UPDATE.  */
 final class Inserts {
 
     private final StatementContext context;
@@ -27,33 +27,46 @@ final class Inserts {
     private final BoundWrite.Insert insert;
     private final TableSchema schema;
     private final CellSet named;
-    private final Consumer<Change> onWritten;
+    private final Delivery delivery;
 
-    Inserts(StatementContext context, BoundWrite write, BoundWrite.Insert insert, Consumer<Change> onWritten) {
+    Inserts(StatementContext context, BoundWrite write, BoundWrite.Insert insert, Delivery delivery) {
         this.context = context;
         this.write = write;
         this.insert = insert;
         this.schema = write.table().schema();
         this.named = write.namedCells();
-        this.onWritten = onWritten;
+        this.delivery = delivery;
     }
 
-    long run() {
+    void run() {
         BoundWrite.OnConflict conflict = insert.onConflict();
         if (conflict == null) {
             try (NewRows rows = new NewRows(context, write.table())) {
                 forEachRow(row -> rows.add(rows.encode(row).naming(named)));
-                return rows.write(write.table(), onWritten);
+                rows.write(delivery);
             }
+            return;
         }
-        try (Spool changes = Spool.of(context)) {
+        try (Spool changes = Spool.of(context);
+                SeenKeys keys = new SeenKeys(
+                        context.services().memory(), context.services().spools())) {
             if (conflict.assignments().isEmpty()) {
-                forEachRow(row -> changes.add(NewRows.insertion(schema, row).naming(named)));
-                return new Sender(context, context.source(write.table()), Sender.Revision.DROP, onWritten)
-                        .sendAll(changes);
+                insertMissing(changes, keys);
+            } else {
+                upsert(conflict, changes, keys);
             }
-            return upsert(conflict, changes);
         }
+    }
+
+    /** A key's first row is inserted or has a conflict, and either way a second does nothing. */
+    private void insertMissing(Spool changes, SeenKeys keys) {
+        forEachRow(row -> {
+            Change insertion = NewRows.insertion(schema, row).naming(named);
+            if (keys.add(insertion.key())) {
+                changes.add(insertion);
+            }
+        });
+        delivery.write(changes, Sender.Revision.DROP);
     }
 
     /** Whether DO UPDATE always sets columns to just what was proposed for them. */
@@ -64,13 +77,11 @@ final class Inserts {
                                 each -> each.value().equals(conflict.excluded().get(each.column())));
     }
 
-    private long upsert(BoundWrite.OnConflict conflict, Spool changes) {
+    private void upsert(BoundWrite.OnConflict conflict, Spool changes, SeenKeys keys) {
         RowRule rule = RowRule.of(write, conflict);
-        var fromRows = new RowChanges(context, context.source(write.table()), rule);
+        var fromRows = new RowChanges(context, delivery, rule);
         boolean onlyCopies = !rule.needsImage() && onlyCopies(conflict);
-        try (Spool toRead = Spool.of(context);
-                SeenKeys keys = new SeenKeys(
-                        context.services().memory(), context.services().spools())) {
+        try (Spool toRead = Spool.of(context)) {
             forEachRow(row -> {
                 Change insertion = NewRows.insertion(schema, row).naming(named);
                 remember(insertion.key(), keys);
@@ -87,7 +98,7 @@ final class Inserts {
             if (changes.count() + toRead.count() > 1) {
                 RowGrowth.check(context, write.table(), changes);
             }
-            return fromRows.readAndSend(toRead, changes, onWritten);
+            fromRows.readAndWrite(toRead, changes);
         }
     }
 

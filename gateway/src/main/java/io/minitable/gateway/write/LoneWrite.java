@@ -6,7 +6,6 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundWrite;
@@ -15,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +74,21 @@ public final class LoneWrite {
         return rule != null;
     }
 
-    Optional<HeldRows.Recipe> recipe() {
-        return rule == null ? Optional.empty() : RowChanges.recipeOf(wanted, rule, values);
+    /** The change, or for a guess what stands for it. */
+    Change wanted() {
+        return wanted;
+    }
+
+    /** What the statement does if that misses. */
+    Sender.Revision revision(StatementContext context) {
+        if (rule != null) {
+            return RowChanges.withValues(context, rule, values);
+        }
+        return miss == Miss.STOPS ? NewRows.refusing(context, table()) : Sender.Revision.DROP;
+    }
+
+    boolean readsTimestamp() {
+        return rule == null ? wanted.write().ifCommitTimestamp() != 0 : rule.readsTimestamp();
     }
 
     int sizeBytes() {
@@ -148,6 +162,10 @@ public final class LoneWrite {
     }
 
     String tag(int rows) {
+        return tag(() -> rows).get();
+    }
+
+    Supplier<String> tag(LongSupplier rows) {
         return Writes.tag(write, rows);
     }
 }

@@ -1,101 +1,43 @@
 package io.minitable.gateway.write;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
-import io.minitable.client.Write;
+import io.minitable.client.Row;
 import io.minitable.core.CellSet;
 import io.minitable.core.Column;
-import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
-import io.minitable.rpc.memory.Claim;
-import io.minitable.rpc.memory.Use;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import io.minitable.protocol.TableCells;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * Folds a block's changes to each key into one, which has the condition of the first, and the effect of the last. A row
- * then goes from its old state to its new one at once, or stays as it is.
- *
- * <p>A row that one round writes and a later one changes is written in both. Either may have to keep its place among the changes to other
- * tables: the first as a copy, and the second as a checkpoint. {@link RowStamps} keeps rivals from between them.
- */
+/** The algebra of a transaction's changes to one row: what two come to, and what row they leave. */
 final class NetChanges {
-    /** More than one key's change can take. Keys beyond it are divided among spools, each of which is folded by itself. */
-    private static final int MAX_HEAP_BYTES = 4 << 20;
+    /** Stands for the commit timestamp of a row that the transaction has written. A change that is computed from it cannot miss. */
+    static final long UNCOMMITTED = Long.MAX_VALUE - 1;
 
-    private static final int PARTS = 16;
-    private static final int PART_BATCH_BYTES = 256 << 10;
+    private NetChanges() {}
 
-    private final StatementContext context;
-    private final TableSchema schema;
-    private final RowStamps stamps;
-    private final Consumer<Change> sink;
-
-    NetChanges(StatementContext context, TableSchema schema, RowStamps stamps, Consumer<Change> sink) {
-        this.stamps = stamps;
-        this.context = context;
-        this.schema = schema;
-        this.sink = sink;
-    }
-
-    /** Uses up the spools, which have the changes in the order of their statements. */
-    void fold(Collection<Spool> changes) {
-        long batchBytes =
-                changes.stream().mapToLong(spool -> spool.heapBytes(1)).max().orElse(0);
-        long allBytes = changes.stream()
-                .mapToLong(spool -> spool.heapBytes(Integer.MAX_VALUE))
-                .sum();
-        try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
-            context.cancellation().obtain(claim, batchBytes + Math.min(allBytes, MAX_HEAP_BYTES));
-            fold(changes, 0);
-        }
-    }
-
-    private void fold(Collection<Spool> changes, int depth) {
-        try (Pass pass = new Pass(depth)) {
-            for (Spool spool : changes) {
-                while (!spool.isEmpty()) {
-                    context.cancellation().check();
-                    spool.takeBatch().forEach(pass::add);
-                }
-                spool.close();
-            }
-            pass.finish();
-        }
-    }
-
-    /** The one write that does what these two would in turn. The second was accepted on the row that the first leaves. */
-    static Write join(Write first, Write second, TableSchema schema) {
-        Premise premise = Premise.of(first);
+    /** One change with the condition of the first and the effect of both. The second was accepted on the row that the first leaves. */
+    static Change join(Change first, Change second, TableSchema schema) {
+        Premise premise = Premise.of(first.write());
         Mutation.Kind kind = premise.leavingRow;
-        ByteString cells = second.value();
-        if (!leavesRow(second)) {
+        ByteString cells = second.write().value();
+        if (!second.leavesRow()) {
             kind = premise.leavingNone;
-        } else if (leavesRow(first) && Change.of(second).isPatch()) {
-            kind = first.kind();
-            cells = RowValue.merge(first.value(), cells);
+        } else if (first.leavesRow() && second.isPatch()) {
+            kind = first.write().kind();
+            cells = RowValue.merge(first.write().value(), cells);
         } else if (premise == Premise.ROW) {
             // An UPDATE stands for a new row here, so it must leave no cell of the old one.
             cells = RowValue.merge(defaults(schema), cells);
         }
-        Write joined = new Write(kind, first.key(), cells, first.ifCommitTimestamp());
+        Change joined = Change.of(kind, first.key(), cells, first.write().ifCommitTimestamp());
         return Stream.of(first, second)
-                .flatMap(write -> Stream.ofNullable(write.namedCells()))
+                .flatMap(change -> Stream.ofNullable(change.write().namedCells()))
                 .reduce(CellSet::union)
                 .map(joined::naming)
                 .orElse(joined);
-    }
-
-    private static boolean leavesRow(Write write) {
-        return write.kind() != Premise.of(write).leavingNone;
     }
 
     /** What a stored row's absent cells read as. */
@@ -108,57 +50,36 @@ final class NetChanges {
         return cells.build();
     }
 
-    /** Folds changes on the heap while they fit. From then on it only divides them by key, in their order. */
-    private final class Pass implements AutoCloseable {
-        private final int depth;
-        private final Hasher64 hasher;
-        private final Map<Key, Change> folded = new LinkedHashMap<>();
-        private long heapBytes;
-        private List<Spool> parts = List.of();
+    /** Whether the change applies to the row that the net change leaves. */
+    static boolean follows(Change net, Change next) {
+        return Premise.holds(next.write(), net.leavesRow() ? UNCOMMITTED : 0);
+    }
 
-        Pass(int depth) {
-            this.depth = depth;
-            this.hasher = Hashing.xxh3_64(depth);
-        }
+    /** The same patch, but only for this version of the stored row, which shows through it. The patch must apply to that. */
+    static Change pinned(Change patch, Optional<Row> stored) {
+        Change pinned = Change.of(
+                stored.isPresent() ? Mutation.Kind.UPDATE : Mutation.Kind.INSERT,
+                patch.key(),
+                patch.write().value(),
+                versionOf(stored));
+        CellSet named = patch.write().namedCells();
+        return named == null ? pinned : pinned.naming(named);
+    }
 
-        void add(Change change) {
-            if (!parts.isEmpty()) {
-                parts.get(Math.floorMod(hasher.hashBytesToLong(change.key().bytes()), PARTS))
-                        .add(change);
-                return;
-            }
-            Change earlier = folded.get(change.key());
-            Change net = change;
-            if (earlier != null
-                    && earlier.timestamp() != change.timestamp()
-                    && leavesRow(earlier.write())
-                    && stamps.tryFollow(earlier.write())) {
-                sink.accept(earlier);
-            } else if (earlier != null) {
-                // A copy is never put off, and an erasure never brought forward.
-                Change turn = leavesRow(earlier.write()) && leavesRow(change.write()) ? earlier : change;
-                net = Change.of(join(earlier.write(), change.write(), schema)).committedAt(turn.timestamp());
-            }
-            folded.put(net.key(), net);
-            heapBytes += net.heapBytes() - (earlier == null ? 0 : earlier.heapBytes());
-            if (heapBytes > MAX_HEAP_BYTES) {
-                parts = Stream.generate(() -> new Spool(
-                                context.services().spools(), context.services().memory(), PART_BATCH_BYTES))
-                        .limit(PARTS)
-                        .toList();
-                folded.values().forEach(this::add);
-                folded.clear();
-            }
+    /** The row that the net change leaves. */
+    static Optional<Row> rowAfter(Change net, Optional<Row> stored, TableSchema schema) {
+        if (net.isPatch()) {
+            return stored.map(row -> new Row(
+                    schema, net.key(), RowValue.merge(row.bytes(), net.write().value()), UNCOMMITTED, row.cells()));
         }
+        return net.leavesRow()
+                ? Optional.of(
+                        new Row(schema, net.key(), net.write().value(), UNCOMMITTED, TableCells.getDefaultInstance()))
+                : Optional.empty();
+    }
 
-        void finish() {
-            folded.values().forEach(sink);
-            parts.forEach(part -> fold(List.of(part), depth + 1));
-        }
-
-        @Override
-        public void close() {
-            parts.forEach(Spool::close);
-        }
+    /** 0 if there is no row. */
+    static long versionOf(Optional<Row> row) {
+        return row.map(Row::commitTimestamp).orElse(0L);
     }
 }

@@ -73,14 +73,29 @@ public final class NewRows implements AutoCloseable {
         if (!repeatsKey) {
             spool.interleave();
         }
-        return write(made, change -> {});
+        var delivery = new Delivery(context, made, null);
+        write(delivery);
+        return delivery.rowCount().getAsLong();
     }
 
-    long write(Table.Stored target, Consumer<Change> onWritten) {
-        Sender.Revision refuse = (missed, _) -> {
-            throw duplicate(context, table, missed.getFirst().key());
+    void write(Delivery delivery) {
+        keys.close();
+        delivery.write(spool, refusing(context, table), repeatsKey);
+    }
+
+    /** The revision of a plain INSERT, to which a change that misses is a duplicate. */
+    static Sender.Revision refusing(StatementContext context, Table.Stored table) {
+        return new Sender.Revision() {
+            @Override
+            public void revise(List<Change> missed, Consumer<Change> sink) {
+                throw duplicate(context, table, missed.getFirst().key());
+            }
+
+            @Override
+            public boolean failsOnMiss() {
+                return true;
+            }
         };
-        return new Sender(context, context.source(target), refuse, onWritten).sendAll(spool);
     }
 
     /** How the session writes a row of a COPY, or of an INSERT that has no ON CONFLICT. */

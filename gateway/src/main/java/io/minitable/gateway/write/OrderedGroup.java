@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Statements whose timestamps rise, and of which none is applied after one that fails. Those in a row for one tablet share a
- * commit. A guess that misses ends the group.
+ * commit. A guess that misses ends the group. It serves sessions without atomic commits.
  */
 final class OrderedGroup extends WriteGroup {
     private static final int NOTABLE_COMMITS = 32;
@@ -120,7 +120,7 @@ final class OrderedGroup extends WriteGroup {
 
     private void answer(Progress progress, int statement, String tag, boolean othersWereSent) {
         try {
-            progress.succeeded(statement, tag);
+            progress.succeeded(statement, () -> tag);
         } catch (RuntimeException failure) {
             if (othersWereSent) {
                 context.markWritten();

@@ -43,7 +43,7 @@ record Outcomes(
                 written.add(changes.get(i).committedAt(result.resultNow().commitTimestamp()));
             }
         }
-        context.services().meters().rowsWritten().increment(context.isInBlock() ? 0 : written.size());
+        context.services().meters().rowsWritten().increment(written.size());
         return new Outcomes(written, missed, refusal);
     }
 

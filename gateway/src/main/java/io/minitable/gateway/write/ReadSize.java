@@ -4,12 +4,15 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.gateway.statement.HeldDefinitions;
+import io.minitable.gateway.statement.StatementContext;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.ReplySizes;
 import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** How many of a table's rows to read at once. It starts small, and grows as far as the rows' width allows. */
 public final class ReadSize {
@@ -61,6 +64,19 @@ public final class ReadSize {
                 return read.get();
             }
             noteWidth(GROWTH * (ReplySizes.LARGEST_BYTES / some.size()));
+        }
+    }
+
+    /** Reads all the keys' rows, and shows them some at a time, with their keys. */
+    void readAll(
+            StatementContext context, Table table, List<Key> keys, BiConsumer<List<Key>, List<Optional<Row>>> reader) {
+        try (Claim claim = context.services().memory().claim(Use.OLD_ROWS)) {
+            for (int done = 0; done < keys.size(); ) {
+                List<Optional<Row>> found =
+                        read(table, keys.subList(done, keys.size()), 0, claim, context.cancellation());
+                reader.accept(keys.subList(done, done + found.size()), found);
+                done += found.size();
+            }
         }
     }
 

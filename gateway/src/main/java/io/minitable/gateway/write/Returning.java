@@ -61,10 +61,34 @@ final class Returning implements Rows {
                 || scalar.children().stream().anyMatch(child -> mayRead(child, variables));
     }
 
-    void add(Change change) {
-        if (!write.returning().isEmpty()) {
-            written.add(change);
+    boolean needsTimestamp() {
+        return needsTimestamp(write);
+    }
+
+    /** Whether computing the list can raise an error. */
+    boolean mayFail() {
+        return !write.returning().stream()
+                .allMatch(item -> item.value() instanceof Scalar.Variable || item.value() instanceof Scalar.Constant);
+    }
+
+    /** Computes the list for changes that are about to be committed, so that its error comes while nothing is written. */
+    void tryOn(Batches changes) {
+        if (!mayFail()) {
+            return;
         }
+        long now = context.services().cluster().clock().upperBoundMicros();
+        try (Returning trial = new Returning(context, write)) {
+            for (List<Change> some = changes.takeBatch(); !some.isEmpty(); some = changes.takeBatch()) {
+                some.forEach(change -> trial.add(change.committedAt(now)));
+            }
+            while (trial.next() != null) {
+                context.cancellation().check();
+            }
+        }
+    }
+
+    void add(Change change) {
+        written.add(change);
     }
 
     @Override

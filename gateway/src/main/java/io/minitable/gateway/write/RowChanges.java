@@ -3,10 +3,8 @@ package io.minitable.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Row;
-import io.minitable.client.Table;
-import io.minitable.client.Write;
 import io.minitable.core.Key;
-import io.minitable.gateway.statement.HeldRows;
+import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
@@ -19,60 +17,54 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows as they are now, and turns them into conditional changes by a rule. */
 final class RowChanges implements Sender.Revision {
     private final StatementContext context;
-    private final Table table;
+    private final @Nullable Delivery delivery;
     private final RowRule rule;
     private final List<@Nullable Object> values;
+    private final long heapBytes;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
 
-    RowChanges(StatementContext context, Table table, RowRule rule) {
-        this(context, table, rule, List.of());
+    RowChanges(StatementContext context, Delivery delivery, RowRule rule) {
+        this(context, delivery, rule, List.of());
     }
 
-    private RowChanges(StatementContext context, Table table, RowRule rule, List<@Nullable Object> values) {
+    private RowChanges(
+            StatementContext context, @Nullable Delivery delivery, RowRule rule, List<@Nullable Object> values) {
         this.values = values;
         this.context = context;
-        this.table = table;
+        this.delivery = delivery;
         this.rule = rule;
+        this.heapBytes = InParallel.sizeBytes(values.toArray());
     }
 
-    /** @param values those of the parameters, if the statement was bound without them */
-    static Optional<HeldRows.Recipe> recipeOf(Change change, RowRule rule, List<@Nullable Object> values) {
-        if (!rule.outlastsRivals()) {
-            return Optional.empty();
-        }
-        List<Change> wanted = List.of(change.withoutCells());
-        Function<StatementContext, Optional<Write>> recompute = commit -> {
-            List<Write> made = new ArrayList<>();
-            new RowChanges(commit, commit.source(rule.table()), rule, values)
-                    .revise(wanted, revised -> made.add(revised.write()));
-            return made.stream().findFirst();
-        };
-        return Optional.of(new HeldRows.Recipe(recompute, change.heapBytes()));
+    /** One that only {@linkplain #compute computes}, for a statement that was bound without these values of its parameters. */
+    static RowChanges withValues(StatementContext context, RowRule rule, List<@Nullable Object> values) {
+        return new RowChanges(context, null, rule, values);
     }
 
+    /** The executions of a prepared statement share their rule. */
     @Override
-    public Optional<HeldRows.Recipe> recipeOf(Change change) {
-        return recipeOf(change, rule, values);
+    public long heapBytes() {
+        return heapBytes + rule.takeUncountedBytes();
     }
 
-    /** Adds the changes that the rows to be read call for, sends them all, and returns the number of rows written. */
-    long readAndSend(Spool toRead, Spool changes, Consumer<Change> onWritten) {
-        Supplier<Long> send = () -> new Sender(context, table, this, onWritten).sendAll(changes);
+    /** Adds the changes that the rows to be read call for, and writes them all. */
+    void readAndWrite(Spool toRead, Spool changes) {
+        Delivery way = requireNonNull(delivery);
         if (toRead.count() == 1) {
             List<Change> only = toRead.takeBatch();
-            return context.services()
+            boolean _ = context.services()
                     .keyLocks()
-                    .inTurn(table.id(), only.getFirst().key(), context.cancellation(), () -> {
+                    .inTurn(way.table().id(), only.getFirst().key(), context.cancellation(), () -> {
                         revise(only, changes::add);
-                        return send.get();
+                        way.write(changes, this);
+                        return true;
                     });
+            return;
         }
         try (Claim batches = context.services().memory().claim(Use.CHANGES)) {
             context.cancellation().obtain(batches, toRead.heapBytes(1));
@@ -80,29 +72,28 @@ final class RowChanges implements Sender.Revision {
                 revise(batch, changes::add);
             }
         }
-        return send.get();
+        way.write(changes, this);
     }
 
     /** Reads the rows with these changes' keys, and gives the changes that they call for now, in the same order. */
     @Override
     public void revise(List<Change> wanted, Consumer<Change> sink) {
+        Delivery way = requireNonNull(delivery);
         Map<Key, Change> byKey = new LinkedHashMap<>();
         wanted.forEach(change -> byKey.put(change.key(), change));
-        List<Change> distinct = List.copyOf(byKey.values());
         List<Key> keys = List.copyOf(byKey.keySet());
-        context.held().requireUnwritten(table.id(), keys);
-        try (Claim claim = context.services().memory().claim(Use.OLD_ROWS)) {
-            for (int done = 0; done < keys.size(); ) {
-                List<Optional<Row>> stored =
-                        readSize.read(table, keys.subList(done, keys.size()), 0, claim, context.cancellation());
-                compute(distinct.subList(done, done + stored.size()), stored, sink);
-                done += stored.size();
-            }
+        if (rule.readsTimestamp()) {
+            context.requireCommitted(way.table().id(), keys);
         }
+        readSize.readAll(context, way.table(), keys, (some, stored) -> {
+            List<Change> changes =
+                    some.stream().map(key -> requireNonNull(byKey.get(key))).toList();
+            compute(changes, way.see(this, changes, stored), sink);
+        });
     }
 
-    /** New rows may be far larger than the old ones, so each is passed on as it is computed. */
-    private void compute(List<Change> wanted, List<Optional<Row>> stored, Consumer<Change> sink) {
+    /** Gives the changes that these rows call for. New rows may be far larger than the old ones, so each is passed on as it is computed. */
+    void compute(List<Change> wanted, List<Optional<Row>> stored, Consumer<Change> sink) {
         List<@Nullable Object[]> rows = new ArrayList<>();
         Map<Key, Integer> places = new HashMap<>();
         NavigableMap<Integer, Change> insertions = new TreeMap<>();

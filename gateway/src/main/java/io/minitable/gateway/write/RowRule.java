@@ -3,7 +3,6 @@ package io.minitable.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.core.CellSet;
@@ -21,7 +20,6 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Table;
 import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What an UPDATE, a DELETE or an ON CONFLICT DO UPDATE does to one row. For one thread at a time. */
 final class RowRule {
+    /** A guess at a bound statement and its compiled expressions. */
+    private static final int PLAN_BYTES = 8 << 10;
+
     private final BoundWrite write;
     private final TableSchema schema;
     private final List<Scalar> conditions;
@@ -60,6 +61,8 @@ final class RowRule {
     private final Scalar condition;
     private final List<Scalar> outputs = new ArrayList<>();
     private final Supplier<Optional<RowExpressions>> compiled;
+    private final boolean readsTimestamp;
+    private boolean isCounted;
 
     /** {@code excluded} is empty except for an INSERT. */
     RowRule(
@@ -87,15 +90,12 @@ final class RowRule {
         this.inputs = Stream.of(write.target().columns(), excluded, used.values())
                 .flatMap(Collection::stream)
                 .toList();
+        this.readsTimestamp = reads(write.target().columns().getLast(), computed());
         this.compiled = Suppliers.memoize(() -> RowExpressions.of(inputs, condition, outputs, write.variables()));
     }
 
     static RowRule of(BoundWrite write, BoundWrite.OnConflict conflict) {
         return new RowRule(write, List.of(conflict.condition()), conflict.assignments(), conflict.excluded());
-    }
-
-    Table.Stored table() {
-        return write.table();
     }
 
     /** Whether a change has to be made from the whole row, for the sake of RETURNING. */
@@ -110,16 +110,16 @@ final class RowRule {
                 && compiled.get().isPresent();
     }
 
-    /** Whether a change can be made anew after a rival like it, without its client having been told anything else. */
-    boolean outlastsRivals() {
-        List<Scalar.Variable> columns = write.target().columns();
-        List<Scalar> changing = new ArrayList<>(List.of(columns.getLast()));
-        assignments.forEach(assignment -> changing.add(columns.get(assignment.column())));
-        return !assignments.isEmpty()
-                && write.returning().isEmpty()
-                && !Scalars.contains(condition, changing::contains)
-                && Stream.concat(Stream.of(condition), outputs.stream())
-                        .noneMatch(scalar -> Scalars.contains(scalar, Scalar.Subquery.class::isInstance));
+    /** Whether the condition or a new value may depend on the row's commit timestamp. */
+    boolean readsTimestamp() {
+        return readsTimestamp;
+    }
+
+    /** About what it takes on the heap, the first time that it is asked, and 0 afterwards. */
+    long takeUncountedBytes() {
+        long bytes = isCounted ? 0 : PLAN_BYTES + Trees.heapBytes(Trees.append(outputs, condition));
+        isCounted = true;
+        return bytes;
     }
 
     /** Scans the table for the rows that meet the condition. */
@@ -162,16 +162,22 @@ final class RowRule {
     }
 
     private boolean reads(int position) {
-        Scalar.Variable column = write.target().columns().get(position);
-        return Streams.concat(
-                        conditions.stream(),
-                        assignments.stream().map(BoundWrite.Assignment::value),
-                        write.returning().stream().map(Binding::value))
-                .anyMatch(scalar -> Scalars.contains(
-                        scalar,
-                        part -> part.equals(column)
-                                || (part instanceof Scalar.Subquery subquery
-                                        && Trees.containsScalar(subquery.relation(), column::equals))));
+        return reads(
+                write.target().columns().get(position),
+                Stream.concat(computed(), write.returning().stream().map(Binding::value)));
+    }
+
+    /** What a change is computed by. */
+    private Stream<Scalar> computed() {
+        return Stream.concat(conditions.stream(), assignments.stream().map(BoundWrite.Assignment::value));
+    }
+
+    private static boolean reads(Scalar.Variable column, Stream<Scalar> scalars) {
+        return scalars.anyMatch(scalar -> Scalars.contains(
+                scalar,
+                part -> part.equals(column)
+                        || (part instanceof Scalar.Subquery subquery
+                                && Trees.containsScalar(subquery.relation(), column::equals))));
     }
 
     /** The changes to those of the rows that meet the condition. Each applies only if its row is still the same. */

@@ -15,22 +15,22 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.Optional;
 
 /**
- * The keys of one statement or block, for finding a repeat before anything is written. Each is kept as a 126-bit fingerprint,
- * with one bit for its mark, in an open-addressed array. That is on the heap while there is room, and else in a
- * mapped file of the spool. For one thread.
+ * The keys of one statement or transaction, for finding a repeat before anything is written. Each is kept as a 127-bit fingerprint,
+ * perhaps with a value, in an open-addressed array. That is on the heap while there is room, and else in a mapped file of the spool. For
+ * one thread.
  */
 final class SeenKeys implements AutoCloseable {
     private static final int ZEROS_BYTES = 128 << 10;
 
     private static final int MAX_HEAP_LONGS = 1 << 30;
 
-    /** The two lowest bits of a fingerprint's high half. */
-    private static final long MARK = 1;
+    /** Set in the high half of every fingerprint, since 0 is a free slot. */
+    private static final long IN_USE = 1;
 
-    private static final long IN_USE = 2;
+    private static final int FINGERPRINT_LONGS = 2;
+    private static final int FIRST_SLOTS = 4;
 
     private record Slots(MemorySegment longs, Runnable release) {
         long length() {
@@ -41,61 +41,82 @@ final class SeenKeys implements AutoCloseable {
             return longs.getAtIndex(JAVA_LONG, index);
         }
 
-        /** The slot that has the fingerprint, with either mark, or the free one where it belongs. */
-        long find(long high, long low) {
-            long mask = length() - 1;
-            long slot = (low << 1) & mask;
-            while (get(slot) != 0 && ((get(slot) | MARK) != (high | MARK) || get(slot + 1) != low)) {
-                slot = (slot + 2) & mask;
-            }
-            return slot;
-        }
-
-        /** False if the fingerprint was there already. */
-        boolean put(long high, long low) {
-            long slot = find(high, low);
-            boolean isNew = get(slot) == 0;
-            longs.setAtIndex(JAVA_LONG, slot, high);
-            longs.setAtIndex(JAVA_LONG, slot + 1, low);
-            return isNew;
+        void set(long index, long value) {
+            longs.setAtIndex(JAVA_LONG, index, value);
         }
     }
 
     private final MemoryAccount memory;
     private final SpoolSpace disk;
-    private Slots slots = onHeap(8, () -> {});
+    private final int slotLongs;
+    private Slots slots;
+
+    /** A power of two. */
+    private long capacity = FIRST_SLOTS;
+
     private long count;
 
     SeenKeys(MemoryAccount memory, SpoolSpace disk) {
+        this(memory, disk, FINGERPRINT_LONGS);
+    }
+
+    private SeenKeys(MemoryAccount memory, SpoolSpace disk, int slotLongs) {
         this.memory = memory;
         this.disk = disk;
+        this.slotLongs = slotLongs;
+        this.slots = onHeap(FIRST_SLOTS * slotLongs, () -> {});
+    }
+
+    /** One that takes {@link #put} and {@link #get}. */
+    static SeenKeys withValues(MemoryAccount memory, SpoolSpace disk) {
+        return new SeenKeys(memory, disk, FINGERPRINT_LONGS + 1);
     }
 
     /** False if the key was added before. Fails if neither memory nor disk has room for it. */
     boolean add(Key key) {
-        return store(key, false);
+        long before = count;
+        long _ = occupy(key);
+        return count > before;
     }
 
-    /** Adds the key if it is new, and sets its mark. */
-    void put(Key key, boolean mark) {
-        boolean _ = store(key, mark);
+    void put(Key key, long value) {
+        long slot = occupy(key);
+        slots.set(slot + FINGERPRINT_LONGS, value);
     }
 
-    /** Empty if the key has not been added. */
-    Optional<Boolean> markOf(Key key) {
+    long get(Key key, long ifAbsent) {
+        long slot = find(hash(key));
+        return slots.get(slot) == 0 ? ifAbsent : slots.get(slot + FINGERPRINT_LONGS);
+    }
+
+    /** Returns the key's slot. If it fails, nothing has changed. */
+    private long occupy(Key key) {
         HashValue128 hash = hash(key);
-        long high = slots.get(slots.find(hash.getMostSignificantBits() | IN_USE, hash.getLeastSignificantBits()));
-        return high == 0 ? Optional.empty() : Optional.of((high & MARK) != 0);
-    }
-
-    private boolean store(Key key, boolean mark) {
-        HashValue128 hash = hash(key);
-        long high = (hash.getMostSignificantBits() & ~MARK) | IN_USE | (mark ? MARK : 0);
-        boolean isNew = slots.put(high, hash.getLeastSignificantBits());
-        if (isNew && ++count >= slots.length() / 8 * 3) {
-            grow();
+        long slot = find(hash);
+        if (slots.get(slot) == 0) {
+            if (count + 1 >= capacity / 4 * 3) {
+                grow();
+                slot = find(hash);
+            }
+            slots.set(slot, hash.getMostSignificantBits() | IN_USE);
+            slots.set(slot + 1, hash.getLeastSignificantBits());
+            count++;
         }
-        return isNew;
+        return slot;
+    }
+
+    private long find(HashValue128 hash) {
+        return find(hash.getMostSignificantBits() | IN_USE, hash.getLeastSignificantBits());
+    }
+
+    /** The index of the slot that has the fingerprint, or of the free one where it belongs. */
+    private long find(long high, long low) {
+        for (long place = low; ; place++) {
+            long slot = (place & (capacity - 1)) * slotLongs;
+            if (slots.get(slot) == 0 || (slots.get(slot) == high && slots.get(slot + 1) == low)) {
+                return slot;
+            }
+        }
     }
 
     private static HashValue128 hash(Key key) {
@@ -103,14 +124,18 @@ final class SeenKeys implements AutoCloseable {
     }
 
     private void grow() {
-        Slots larger = allocate(2 * slots.length());
-        for (long slot = 0; slot < slots.length(); slot += 2) {
-            if (slots.get(slot) != 0) {
-                boolean _ = larger.put(slots.get(slot), slots.get(slot + 1));
+        Slots old = slots;
+        slots = allocate(2 * old.length());
+        capacity *= 2;
+        for (long from = 0; from < old.length(); from += slotLongs) {
+            if (old.get(from) != 0) {
+                long to = find(old.get(from), old.get(from + 1));
+                for (int i = 0; i < slotLongs; i++) {
+                    slots.set(to + i, old.get(from + i));
+                }
             }
         }
-        close();
-        slots = larger;
+        old.release().run();
     }
 
     private Slots allocate(long length) {

@@ -2,13 +2,12 @@ package io.minitable.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.HeldRows;
-import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
@@ -19,13 +18,17 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Sends a statement's changes to the tablets, and keeps exact account of what was written. */
+/**
+ * Applies changes row by row, and keeps exact account of what was written. They go to the tablets, where each takes effect by itself, or to
+ * the rows that a transaction holds.
+ */
 final class Sender {
     static final int BATCHES_IN_FLIGHT = 3;
     private static final int MAX_ROUNDS = 1000;
@@ -39,48 +42,63 @@ final class Sender {
         /** Gives the changes to try instead. */
         void revise(List<Change> missed, Consumer<Change> sink);
 
-        /** How a block's commit can do the same. */
-        default Optional<HeldRows.Recipe> recipeOf(Change change) {
-            return Optional.empty();
+        /** Whether a change that misses is a duplicate, and ends the statement. */
+        default boolean failsOnMiss() {
+            return false;
+        }
+
+        /** About what it keeps on the heap. */
+        default long heapBytes() {
+            return 0;
         }
     }
 
-    private record Flight(List<Change> changes, List<CompletableFuture<WriteResult>> outcomes) {}
+    /** A batch under way. It blocks for the outcomes. */
+    private record Flight(List<Change> changes, Supplier<Outcomes> outcomes) {}
 
     private final StatementContext context;
-    private final Table table;
+    private final Function<List<Change>, Supplier<Outcomes>> launcher;
     private final Revision revision;
     private final Consumer<Change> onWritten;
     private final Deque<Flight> flights = new ArrayDeque<>();
-
     private long written;
 
-    Sender(StatementContext context, Table table, Revision revision, Consumer<Change> onWritten) {
+    private Sender(
+            StatementContext context,
+            Function<List<Change>, Supplier<Outcomes>> launcher,
+            Revision revision,
+            Consumer<Change> onWritten) {
         this.context = context;
-        this.table = table;
+        this.launcher = launcher;
         this.revision = revision;
         this.onWritten = onWritten;
     }
 
-    /** Sends all the changes, and returns the number of rows written. It waits for its turn and for memory before the first, and not after. */
-    long sendAll(Spool changes) {
-        TrialWrites.requireTaken(context, table, changes);
-        long bytes = changes.heapBytes(BATCHES_IN_FLIGHT);
-        if (Use.CHANGES.isSmall(bytes) || context.isInBlock()) {
-            return sendAll(changes, () -> {});
-        }
-        try (SendWindows.Place place = context.services()
-                .sendWindows()
-                .request(table.id(), context.session().user(), bytes)) {
-            place.await(context.cancellation());
-            long batchBytes = changes.heapBytes(1);
-            return sendAll(changes, () -> place.wrote(batchBytes));
+    /** Sends all the changes to their tablets, and returns the number of rows written. */
+    static long send(
+            StatementContext context, Table table, Batches changes, Revision revision, Consumer<Change> onWritten) {
+        Function<List<Change>, Supplier<Outcomes>> launcher = batch -> {
+            List<CompletableFuture<WriteResult>> results =
+                    context.send(table, batch.stream().map(Change::write).toList(), table::writeAll);
+            return () -> Outcomes.await(context, batch, results);
+        };
+        try (SendPermit permit = SendPermit.await(context, table.id(), changes)) {
+            return new Sender(context, launcher, revision, onWritten).sendAll(changes, permit::noteBatch);
         }
     }
 
-    private long sendAll(Spool changes, Runnable afterBatch) {
+    /** Adds all the changes to the held rows. */
+    static void hold(StatementContext context, SpooledRows rows, HeldStatement statement, Batches changes) {
+        Function<List<Change>, Supplier<Outcomes>> launcher =
+                batch -> Suppliers.ofInstance(rows.add(context, statement, batch));
         try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
             context.cancellation().obtain(claim, changes.heapBytes(BATCHES_IN_FLIGHT));
+            long _ = new Sender(context, launcher, statement.revision, _ -> {}).sendAll(changes, () -> {});
+        }
+    }
+
+    private long sendAll(Batches changes, Runnable afterBatch) {
+        try {
             for (List<Change> batch = changes.takeBatch(); !batch.isEmpty(); batch = changes.takeBatch()) {
                 flights.add(launch(batch));
                 if (flights.size() == BATCHES_IN_FLIGHT) {
@@ -104,8 +122,7 @@ final class Sender {
 
     private Flight launch(List<Change> changes) {
         context.cancellation().check();
-        return new Flight(
-                changes, SpooledRows.sendOrHold(context, table, changes, i -> revision.recipeOf(changes.get(i))));
+        return new Flight(changes, launcher.apply(changes));
     }
 
     /** Reports the written changes in the order in which they were given, even those that had to be tried again. */
@@ -143,11 +160,11 @@ final class Sender {
         Outcomes outcomes = account(flight);
         outcomes.requireNoRefusal();
         done.addAll(outcomes.written());
-        return outcomes.missed().stream().map(Change::withoutCells).toList();
+        return outcomes.missed().stream().map(Change::toBeRead).toList();
     }
 
     private Outcomes account(Flight flight) {
-        Outcomes outcomes = Outcomes.await(context, flight.changes(), flight.outcomes());
+        Outcomes outcomes = flight.outcomes().get();
         written += outcomes.written().size();
         return outcomes;
     }

@@ -2,15 +2,12 @@ package io.minitable.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.minitable.client.Write;
-import io.minitable.core.CellSet;
-import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.protocol.Mutation;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
@@ -20,15 +17,16 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Changes that are all added first and then taken in batches, in order unless they are interleaved. Beyond one batch, or a small one while memory is short, they wait on disk. */
-final class Spool implements AutoCloseable {
+final class Spool implements Batches, AutoCloseable {
     static final int BATCH_ROWS = 4096;
 
-    private static final int BATCH_BYTES = 2 << 20;
+    static final int BATCH_BYTES = 2 << 20;
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** Where a batch lies in the file. */
@@ -79,8 +77,8 @@ final class Spool implements AutoCloseable {
         return count;
     }
 
-    /** The most that so many of the batches that are left take on the heap. */
-    long heapBytes(int batches) {
+    @Override
+    public long heapBytes(int batches) {
         return largestHeapBytes * Math.min(batches, spilled.size() + (newest.isEmpty() ? 0 : 1));
     }
 
@@ -88,6 +86,23 @@ final class Spool implements AutoCloseable {
     void peekBatches(Consumer<List<Change>> viewer) {
         spilled.forEach(place -> viewer.accept(readBatch(place)));
         viewer.accept(newest);
+    }
+
+    /** The batches from the first on, which the spool keeps. */
+    Batches reader() {
+        Iterator<Spilled> places = spilled.iterator();
+        Iterator<List<Change>> last = List.of(newest).iterator();
+        return new Batches() {
+            @Override
+            public List<Change> takeBatch() {
+                return places.hasNext() ? readBatch(places.next()) : Iterators.getNext(last, List.of());
+            }
+
+            @Override
+            public long heapBytes(int batches) {
+                return Spool.this.heapBytes(batches);
+            }
+        };
     }
 
     /**
@@ -109,8 +124,8 @@ final class Spool implements AutoCloseable {
         return spilled.isEmpty() && newest.isEmpty();
     }
 
-    /** Empty once all have been taken. */
-    List<Change> takeBatch() {
+    @Override
+    public List<Change> takeBatch() {
         if (!spilled.isEmpty()) {
             return readBatch(spilled.remove());
         }
@@ -129,18 +144,7 @@ final class Spool implements AutoCloseable {
             spilled.add(new Spilled(file.position(file.size()).position(), newest.size()));
             CodedOutputStream out = CodedOutputStream.newInstance(Channels.newOutputStream(file), BUFFER_BYTES);
             for (Change change : newest) {
-                out.writeEnumNoTag(change.write().kind().getNumber());
-                out.writeByteArrayNoTag(change.key().bytes());
-                out.writeBytesNoTag(change.write().value());
-                out.writeInt64NoTag(change.write().ifCommitTimestamp());
-                CellSet named = change.write().namedCells();
-                out.writeBoolNoTag(named != null);
-                if (named != null) {
-                    out.writeBytesNoTag(named.bits());
-                }
-                out.writeBytesNoTag(change.image());
-                out.writeBytesNoTag(change.proposed());
-                out.writeInt64NoTag(change.timestamp());
+                change.writeTo(out);
             }
             out.flush();
         } catch (IOException failure) {
@@ -158,16 +162,7 @@ final class Spool implements AutoCloseable {
                     Channels.newInputStream(requireNonNull(file).position(place.position)), BUFFER_BYTES);
             List<Change> batch = new ArrayList<>(place.changes);
             for (int i = 0; i < place.changes; i++) {
-                Write write = new Write(
-                        Mutation.Kind.forNumber(reader.readEnum()),
-                        Key.wrap(reader.readByteArray()),
-                        reader.readBytes(),
-                        reader.readInt64());
-                batch.add(new Change(
-                        reader.readBool() ? write.naming(new CellSet(reader.readBytes())) : write,
-                        reader.readBytes(),
-                        reader.readBytes(),
-                        reader.readInt64()));
+                batch.add(Change.readFrom(reader));
             }
             return batch;
         } catch (IOException failure) {
@@ -189,7 +184,7 @@ final class Spool implements AutoCloseable {
         }
     }
 
-    private static MinitableException diskFailure(IOException failure) {
+    static MinitableException diskFailure(IOException failure) {
         return MinitableException.ofDisk("the gateway cannot spool the rows to be written", failure);
     }
 }

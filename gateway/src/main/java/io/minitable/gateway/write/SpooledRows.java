@@ -1,398 +1,294 @@
 package io.minitable.gateway.write;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
-import io.minitable.client.Write;
-import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
-import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.CommitOrder;
+import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldRows;
-import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.protocol.Mutation;
-import io.minitable.rpc.memory.Claim;
-import io.minitable.rpc.memory.Use;
+import io.minitable.gateway.write.HeldLog.Effect;
+import io.minitable.gateway.write.HeldLog.Entry;
 import io.minitable.sql.tree.Table.Stored;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * Stands in for a table's tablets while a block is open, so that its statements run as they do outside one, and give the same counts and
- * errors. Whether a write would be applied depends on whether its row exists, which the block's earlier writes or a read tell.
+ * Stands in for a table's tablets while a transaction is open, so that its statements run as they would on those, and give the same
+ * counts and errors. Whether a write would be applied depends on its row, which the transaction's earlier writes or a read tell.
  *
- * <p>No lock keeps that true. The commit tests every condition before it writes, and sends each write with its condition.
- *
- * <p>The timestamp of a change that is held here is its {@linkplain CommitOrder round}. Once prepared, those that remove a row are kept
- * under its negative.
+ * <p>No lock keeps that true. Each key's net change has the condition under which all its statements were right, and the commit stages it
+ * with that. If it misses, a block fails. Any other transaction {@linkplain #redo runs those statements again} on the newer row.
  */
 final class SpooledRows implements HeldRows {
-    private static final WriteResult APPLIED = new WriteResult(Long.MAX_VALUE);
-    private static final WriteResult MISSED = new WriteResult(0);
+    /** What is kept on the heap of a statement that may be run again, besides its rule. */
+    private static final int STATEMENT_BYTES = 200;
 
-    /** Stands for the round of the keys that the block has given their first rows and deleted again, which are tested, and never sent. */
-    private static final long UNSENT = Long.MIN_VALUE;
+    /** Stands for the statement of an entry that a query has made. */
+    private static final int QUERY = 0;
 
-    /** The same for the empty updates that give rows new timestamps. */
-    private static final long RESTAMPS = UNSENT + 1;
-
-    private final Services services;
-    private final Table table;
+    private final HeldBlock block;
+    private final Stored table;
+    private final HeldLog log;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
-    private final RowStamps stamps = new RowStamps();
-    private NavigableMap<Long, Spool> byRound = new TreeMap<>();
-    private long count;
 
-    /** Whether no key has two changes, and no change removes a row. */
-    private boolean isPlain = true;
+    /** By their numbers, the statements that a rival could give another result. Any other write applies, or is a duplicate. */
+    private final Map<Integer, HeldStatement> revisable = new HashMap<>();
 
-    /** Whether a change is to a row that an earlier one has written. */
-    private boolean hasRewrites;
+    private int statements;
+    private long firstDelete = Long.MAX_VALUE;
 
-    private boolean replacesRows;
-
-    /** Whether the check has met a key with no row, or several whose rows it had no need to read. */
-    private boolean addsRows;
-
-    private @Nullable Key unreadKey;
-    private Map<Key, Recipe> recipes = Map.of();
-
-    /** Each key is marked if its last change leaves a row. */
-    private SeenKeys keys;
-
-    private SpooledRows(Services services, Table table) {
-        this.services = services;
+    private SpooledRows(StatementContext context, Stored table) {
+        this.block = context.held();
         this.table = table;
-        this.keys = new SeenKeys(services.memory(), services.spools());
+        this.log = new HeldLog(context.services().spools(), context.services().memory());
     }
 
-    /**
-     * Gives the changes to their tablets all at once or, inside a block, holds them.
-     *
-     * @param recipeAt by the place of the change
-     */
-    static List<CompletableFuture<WriteResult>> sendOrHold(
-            StatementContext context, Table table, List<Change> changes, IntFunction<Optional<Recipe>> recipeAt) {
-        List<Write> writes = changes.stream().map(Change::write).toList();
-        if (!context.isInBlock()) {
-            return context.send(table, writes, table::writeAll);
+    /** Where the session's transaction holds its writes to the table. */
+    static SpooledRows of(StatementContext context, Table source) {
+        var table = new Stored(source.name(), source.id(), source.schema());
+        return of(context.held().open(table, () -> new SpooledRows(context, table)));
+    }
+
+    static SpooledRows of(HeldBlock.Written written) {
+        return (SpooledRows) written.rows();
+    }
+
+    HeldStatement begin(Sender.Revision revision) {
+        return new HeldStatement(++statements, revision);
+    }
+
+    HeldLog log() {
+        return log;
+    }
+
+    /** Holds those of the changes that would be applied now. */
+    Outcomes add(StatementContext context, HeldStatement statement, List<Change> changes) {
+        Map<Key, Long> versions = new HashMap<>();
+        List<Key> unknown = changes.stream()
+                .filter(change -> change.isConditional() && !has(change.key()))
+                .map(Change::key)
+                .distinct()
+                .toList();
+        readSize.readAll(context, context.source(table), unknown, (keys, rows) -> {
+            for (int i = 0; i < keys.size(); i++) {
+                versions.put(keys.get(i), NetChanges.versionOf(rows.get(i)));
+            }
+        });
+        context.markHeld();
+        List<Change> applied = new ArrayList<>(changes.size());
+        List<Change> missed = new ArrayList<>();
+        for (Change change : changes) {
+            (add(statement, change, versions.getOrDefault(change.key(), 0L)) ? applied : missed).add(change);
         }
-        Map<Key, Recipe> recipes = new HashMap<>();
-        for (int i = 0; i < changes.size(); i++) {
-            Key key = changes.get(i).key();
-            recipeAt.apply(i).ifPresent(recipe -> recipes.put(key, recipe));
+        return new Outcomes(applied, missed, null);
+    }
+
+    /** @param storedVersion matters only for a conditional change to a key that is not held */
+    private boolean add(HeldStatement statement, Change change, long storedVersion) {
+        Optional<Change> net = log.last(change.key()).map(Entry::net);
+        boolean applies = net.map(earlier -> NetChanges.follows(earlier, change))
+                .orElseGet(() -> Premise.holds(change.write(), storedVersion));
+        if (!applies) {
+            net.ifPresent(same -> append(statement, Effect.UNAPPLIED, change, same));
+            return false;
         }
-        var stored = new Stored(table.name(), table.id(), table.schema());
-        return context.held().add(context, stored, writes, recipes, () -> new SpooledRows(context.services(), table));
+        if (!change.leavesRow()) {
+            firstDelete = Math.min(firstDelete, log.length());
+        }
+        append(
+                statement,
+                statement.revision.failsOnMiss() ? Effect.ADDED : Effect.APPLIED,
+                change,
+                net.map(earlier -> NetChanges.join(earlier, change, table.schema()))
+                        .orElse(change));
+        statement.rows++;
+        return true;
+    }
+
+    private void append(HeldStatement statement, Effect effect, Change change, Change net) {
+        if (block.isImplicit()
+                && change.isConditional()
+                && !statement.revision.failsOnMiss()
+                && revisable.putIfAbsent(statement.number, statement) == null) {
+            block.keepRevisable(STATEMENT_BYTES + statement.revision.heapBytes());
+        }
+        log.append(new Entry(statement.number, effect, change, net));
+    }
+
+    /** The rows that a statement is to compute these changes from, given the stored ones. */
+    List<Optional<Row>> see(
+            StatementContext context, HeldStatement statement, List<Change> wanted, List<Optional<Row>> stored) {
+        List<Optional<Row>> rows = new ArrayList<>(stored);
+        for (int i = 0; i < wanted.size(); i++) {
+            Optional<Change> net = settledNet(context, wanted.get(i).key(), stored.get(i));
+            if (net.isPresent()) {
+                // Should the statement leave the row alone, it may still change the one that a rival has left.
+                append(statement, Effect.UNAPPLIED, wanted.get(i).toBeRead(), net.get());
+                rows.set(i, NetChanges.rowAfter(net.get(), stored.get(i), table.schema()));
+            }
+        }
+        return rows;
+    }
+
+    /** The key's net change, with the condition that whatever shows through it of the stored row stays as it is. */
+    private Optional<Change> settledNet(StatementContext context, Key key, Optional<Row> stored) {
+        Optional<Change> net = log.last(key).map(Entry::net);
+        if (net.isPresent() && !Premise.holds(net.get().write(), NetChanges.versionOf(stored))) {
+            if (!block.isImplicit()) {
+                throw overtaken(context, net.get());
+            }
+            redo(context, List.of(key), List.of(stored));
+            net = log.last(key).map(Entry::net);
+        }
+        return net.map(change -> change.isPatch() ? NetChanges.pinned(change, stored) : change);
     }
 
     @Override
-    public List<CompletableFuture<WriteResult>> add(StatementContext context, long round, List<Write> writes) {
-        Map<Key, Long> versions = readVersions(
-                context,
-                writes.stream()
-                        .filter(write -> isConditional(write) && !has(write.key()))
-                        .map(Write::key)
-                        .distinct()
-                        .toList());
-        List<CompletableFuture<WriteResult>> results = new ArrayList<>(writes.size());
-        for (Write write : writes) {
-            boolean applies = !isConditional(write) || holds(context, write, versions.getOrDefault(write.key(), 0L));
-            if (applies) {
-                keep(Change.of(write).committedAt(round));
+    public void read(StatementContext context, List<Key> wanted, Consumer<Row> reader) {
+        readSize.readAll(context, context.source(table), wanted, (keys, rows) -> {
+            for (int i = 0; i < keys.size(); i++) {
+                Optional<Row> stored = rows.get(i);
+                Optional<Change> net = settledNet(context, keys.get(i), stored);
+                net.filter(settled -> !settled.equals(
+                                log.last(settled.key()).orElseThrow().net()))
+                        .ifPresent(settled ->
+                                log.append(new Entry(QUERY, Effect.UNAPPLIED, Change.toRead(settled.key()), settled)));
+                net.map(settled -> NetChanges.rowAfter(settled, stored, table.schema()))
+                        .orElse(stored)
+                        .ifPresent(reader);
             }
-            results.add(CompletableFuture.completedFuture(applies ? APPLIED : MISSED));
-        }
-        return results;
+        });
     }
 
-    private static boolean isConditional(Write write) {
-        return Premise.of(write) != Premise.NONE;
-    }
-
-    /** The commit timestamps of those rows that exist. */
-    private Map<Key, Long> readVersions(StatementContext context, List<Key> wanted) {
-        Map<Key, Long> versions = new HashMap<>();
-        read(context, table, wanted, (key, found) -> found.ifPresent(row -> versions.put(key, row.commitTimestamp())));
-        return versions;
-    }
-
-    private void read(StatementContext context, Table source, List<Key> wanted, BiConsumer<Key, Optional<Row>> reader) {
-        try (Claim claim = services.memory().claim(Use.OLD_ROWS)) {
-            for (int done = 0; done < wanted.size(); ) {
-                for (Optional<Row> row :
-                        readSize.read(source, wanted.subList(done, wanted.size()), 0, claim, context.cancellation())) {
-                    reader.accept(wanted.get(done++), row);
-                }
+    /** Runs a statement on some rows, as the transaction has left these stored ones. Fails if it adds a row whose key has one. */
+    void run(StatementContext context, HeldStatement statement, List<Change> wanted, Map<Key, Optional<Row>> stored) {
+        Function<Change, Optional<Row>> storedFor = change -> stored.getOrDefault(change.key(), Optional.empty());
+        Consumer<Change> hold = change -> {
+            if (add(statement, change, NetChanges.versionOf(storedFor.apply(change)))) {
+                Optional.ofNullable(statement.revised).ifPresent(revised -> revised.replace(change));
+            } else if (statement.revision.failsOnMiss()) {
+                throw NewRows.duplicate(context, table, change.key());
             }
+        };
+        if (statement.revision instanceof RowChanges rule) {
+            List<Change> computed =
+                    wanted.stream().filter(Change::isConditional).toList();
+            wanted.stream().filter(change -> !change.isConditional()).forEach(hold);
+            rule.compute(
+                    computed,
+                    see(
+                            context,
+                            statement,
+                            computed,
+                            computed.stream().map(storedFor).toList()),
+                    hold);
+        } else {
+            wanted.forEach(hold);
         }
     }
 
-    private boolean holds(StatementContext context, Write write, long storedVersion) {
-        if (write.ifCommitTimestamp() != 0) {
-            context.held().requireUnwritten(table.id(), List.of(write.key()));
+    /** What the commit does about the net changes that miss in this table, which is the one that they were held for or takes its place. */
+    Sender.Revision revision(StatementContext commit, Table target) {
+        return (missed, sink) -> {
+            if (!block.isImplicit()) {
+                throw overtaken(commit, missed.getFirst());
+            }
+            readSize.readAll(commit, target, missed.stream().map(Change::key).toList(), (keys, rows) -> {
+                redo(commit, keys, rows);
+                keys.forEach(key -> log.last(key).map(Entry::net).ifPresent(sink));
+            });
+        };
+    }
+
+    /** Gives the keys new chains, by running their statements in order on the rows that are stored now. */
+    private void redo(StatementContext commit, List<Key> keys, List<Optional<Row>> rows) {
+        Map<Key, Optional<Row>> stored = new HashMap<>();
+        NavigableMap<Integer, Map<Key, Entry>> byStatement = new TreeMap<>();
+        for (int i = 0; i < keys.size(); i++) {
+            Key key = keys.get(i);
+            stored.put(key, rows.get(i));
+            for (Entry entry : log.chain(key)) {
+                byStatement
+                        .computeIfAbsent(entry.statement(), _ -> new LinkedHashMap<>())
+                        .put(key, entry);
+            }
+            log.forget(key);
         }
-        return keys.markOf(write.key())
-                .map(Premise.of(write)::allows)
-                .orElseGet(() -> Premise.holds(write, storedVersion));
+        byStatement.remove(QUERY);
+        byStatement.forEach((number, entries) -> {
+            HeldStatement statement = Objects.requireNonNullElseGet(
+                    revisable.get(number), () -> new HeldStatement(number, NewRows.refusing(commit, table)));
+            statement.rows -= entries.values().stream().filter(Entry::isApplied).count();
+            Optional.ofNullable(statement.revised)
+                    .ifPresent(revised -> entries.keySet().forEach(revised::drop));
+            run(commit, statement, entries.values().stream().map(Entry::change).toList(), stored);
+        });
     }
 
-    private void keep(Change change) {
-        spoolOf(change.timestamp()).add(change);
-        count++;
-        boolean leavesRow = change.write().kind() != Mutation.Kind.DELETE;
-        Optional<Boolean> earlierLeftRow = keys.markOf(change.key());
-        isPlain &= leavesRow && earlierLeftRow.isEmpty();
-        hasRewrites |= earlierLeftRow.orElse(false);
-        replacesRows |= leavesRow && !earlierLeftRow.orElse(true);
-        keys.put(change.key(), leavesRow);
+    /** The error of a block whose net change has missed. */
+    MinitableException overtaken(StatementContext context, Change net) {
+        Entry first = log.chain(net.key()).getFirst();
+        return first.effect() == Effect.ADDED && first.change().isConditional()
+                ? NewRows.duplicate(context, table, net.key())
+                : changedMeanwhile(net.key());
     }
 
-    private Spool spoolOf(long round) {
-        return byRound.computeIfAbsent(round, _ -> new Spool(services.spools(), services.memory()));
+    private MinitableException changedMeanwhile(Key key) {
+        return SqlState.SERIALIZATION_FAILURE.error(
+                "row (" + key + ") of \"" + table.name()
+                        + "\" was changed by another session while this block was open",
+                "Run the transaction again.");
+    }
+
+    /** The changes to commit. A table that the transaction has made has no rows to remove or to check. */
+    Batches nets() {
+        return log.nets(net -> net.leavesRow() || !HeldDefinitions.isHeld(table.id()));
+    }
+
+    boolean isRevisable(HeldStatement statement) {
+        return revisable.containsKey(statement.number);
+    }
+
+    @Override
+    public boolean isRevisable() {
+        return block.isImplicit() && !revisable.isEmpty();
     }
 
     @Override
     public boolean has(Key key) {
-        return keys.markOf(key).isPresent();
+        return log.has(key);
     }
 
     @Override
-    public long count() {
-        return count;
+    public boolean hasDeletes() {
+        return firstDelete < log.length();
     }
 
     @Override
-    public void keepFirst(long kept) {
-        if (kept == byRound.values().stream().mapToLong(Spool::count).sum()) {
-            return;
-        }
-        keys.close();
-        keys = new SeenKeys(services.memory(), services.spools());
-        hasRewrites = false;
-        replacesRows = false;
-        count = 0;
-        isPlain = true;
-        respool(all -> {
-            for (Spool round : all) {
-                while (count < kept && !round.isEmpty()) {
-                    round.takeBatch().stream().limit(kept - count).forEach(this::keep);
-                }
-            }
-        });
+    public long sizeBytes() {
+        return log.length();
     }
 
     @Override
-    public void moveAllBut(long kept, long round) {
-        try (Spool last = byRound.pollLastEntry().getValue()) {
-            long position = count - last.count();
-            while (!last.isEmpty()) {
-                for (Change change : last.takeBatch()) {
-                    Change placed = position++ < kept ? change : change.committedAt(round);
-                    spoolOf(placed.timestamp()).add(placed);
-                }
-            }
-        }
-    }
-
-    /** Starts new spools, for the copier to fill from the old ones. */
-    private void respool(Consumer<Collection<Spool>> copier) {
-        Collection<Spool> old = byRound.values();
-        byRound = new TreeMap<>();
-        try {
-            copier.accept(old);
-        } finally {
-            old.forEach(Spool::close);
-        }
-    }
-
-    @Override
-    public long prepare(StatementContext context, Stored stored, Map<Key, Recipe> recipes) {
-        this.recipes = recipes;
-        keys.close();
-        if (!hasRewrites || byRound.size() == 1) {
-            foldRounds(context, stored);
-            return checkAll(context, stored, byRound.values());
-        }
-        // A key may be sent in several rounds. Only what they come to can be tested against its stored row.
-        try (Spool all = Spool.of(context);
-                Spool net = Spool.of(context)) {
-            byRound.values()
-                    .forEach(round -> round.peekBatches(batch -> batch.forEach(each -> all.add(each.committedAt(0)))));
-            new NetChanges(context, stored.schema(), stamps, net::add).fold(List.of(all));
-            foldRounds(context, stored);
-            return checkAll(context, stored, List.of(net));
-        }
-    }
-
-    private void foldRounds(StatementContext context, Stored stored) {
-        if (!isPlain) {
-            respool(new NetChanges(
-                    context,
-                    stored.schema(),
-                    stamps,
-                    change -> spoolOf(turnOf(change)).add(change))::fold);
-        }
-    }
-
-    /** Returns the bytes of their keys and values. */
-    private long checkAll(StatementContext context, Stored stored, Collection<Spool> rounds) {
-        var bytes = new LongAdder();
-        for (Spool round : rounds) {
-            try (Claim batches = services.memory().claim(Use.CHANGES)) {
-                context.cancellation().obtain(batches, round.heapBytes(1));
-                round.peekBatches(batch -> {
-                    check(context, stored, batch);
-                    batch.forEach(change -> bytes.add((long) change.key().bytes().length
-                            + change.write().value().size()));
-                });
-            }
-        }
-        return bytes.sum();
-    }
-
-    private long turnOf(Change change) {
-        return switch (change.write().kind()) {
-            case DELETE, ERASE -> HeldDefinitions.isHeld(table.id()) ? UNSENT : -change.timestamp();
-            case CHECK -> UNSENT;
-            default -> change.timestamp();
-        };
-    }
-
-    /** Fails as the tablets would, if the changes were sent now. */
-    private void check(StatementContext context, Stored stored, List<Change> changes) {
-        Map<Key, Change> byKey = new LinkedHashMap<>();
-        for (Change change : changes) {
-            ByteString cells = change.write().value();
-            if (isConditional(change.write())
-                    || (change.isPatch()
-                            && stored.schema().mostBytesBesides(cells) + cells.size() > RowValue.MAX_BYTES)) {
-                byKey.put(change.key(), change);
-            } else {
-                addsRows |= unreadKey != null;
-                unreadKey = change.key();
-            }
-        }
-        read(context, table.interruptedBy(context.cancellation()::check), List.copyOf(byKey.keySet()), (key, row) -> {
-            Change change = requireNonNull(byKey.get(key));
-            if (!Premise.holds(change.write(), row.map(Row::commitTimestamp).orElse(0L))) {
-                throw overtaken(context, stored, change);
-            }
-            addsRows |= row.isEmpty();
-            row.ifPresent(found -> RowGrowth.check(found, change));
-        });
-    }
-
-    @Override
-    public void send(StatementContext context, Stored stored, long round) {
-        send(context, stored, round, stamps::note);
-    }
-
-    @Override
-    public void sendAhead(StatementContext context, Stored stored) {
-        send(
-                context,
-                stored,
-                CommitOrder.FILLING_ROUND,
-                written -> spoolOf(RESTAMPS)
-                        .add(Change.of(
-                                Mutation.Kind.UPDATE,
-                                written.key(),
-                                stored.schema().encodePatch(Map.of()),
-                                written.timestamp())));
-    }
-
-    @Override
-    public void restamp(StatementContext context, Stored stored) {
-        var _ = new Sender(context, context.source(stored), Sender.Revision.DROP, _ -> {}).sendAll(spoolOf(RESTAMPS));
-    }
-
-    private void send(StatementContext context, Stored stored, long round, Consumer<Change> onWritten) {
-        if (!byRound.containsKey(round)) {
-            return;
-        }
-        if (!stamps.isEmpty()) {
-            guard(round, stored);
-        }
-        var firstMiss = new AtomicReference<@Nullable Change>();
-        try (Spool changes = spoolOf(round)) {
-            Sender.Revision revision =
-                    (missed, sink) -> missed.forEach(change -> Optional.ofNullable(recipes.get(change.key()))
-                            .flatMap(recipe -> recipe.recompute().apply(context))
-                            .map(Change::of)
-                            .ifPresentOrElse(sink, () -> firstMiss.compareAndSet(null, change)));
-            var _ = new Sender(context, context.source(stored), revision, onWritten).sendAll(changes);
-        }
-        Change missed = firstMiss.get();
-        if (missed != null) {
-            throw overtaken(context, stored, missed);
-        }
-    }
-
-    private void guard(long round, Stored stored) {
-        try (Spool unguarded = requireNonNull(byRound.remove(round))) {
-            while (!unguarded.isEmpty()) {
-                unguarded.takeBatch().forEach(change -> spoolOf(round).add(stamps.guard(change, stored.schema())));
-            }
-        }
-    }
-
-    @Override
-    public boolean addsRows(StatementContext context) {
-        if (!addsRows && unreadKey != null) {
-            addsRows = readVersions(context, List.of(unreadKey)).isEmpty();
-            unreadKey = null;
-        }
-        return addsRows;
-    }
-
-    @Override
-    public boolean replacesRows() {
-        return replacesRows;
-    }
-
-    @Override
-    public boolean removesRows() {
-        return !byRound.subMap(RESTAMPS, false, 0L, false).isEmpty();
-    }
-
-    @Override
-    public void sendRemovals(StatementContext context, Stored stored, long round) {
-        send(context, stored, -round);
-    }
-
-    private static MinitableException overtaken(StatementContext context, Stored stored, Change missed) {
-        return Premise.of(missed.write()) == Premise.NO_ROW
-                ? NewRows.duplicate(context, stored, missed.key())
-                : SqlState.SERIALIZATION_FAILURE.error(
-                        "row (" + missed.key() + ") of \"" + stored.name()
-                                + "\" was changed by another session while this block was open",
-                        "Run the transaction again.");
+    public void rollBackTo(long sizeBytes) {
+        log.truncate(sizeBytes);
+        firstDelete = hasDeletes() ? firstDelete : Long.MAX_VALUE;
     }
 
     @Override
     public void close() {
-        keys.close();
-        byRound.values().forEach(Spool::close);
+        log.close();
     }
 }

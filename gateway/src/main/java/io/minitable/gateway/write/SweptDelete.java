@@ -98,7 +98,7 @@ final class SweptDelete {
                 && counting.scalars().equals(counting.filter());
     }
 
-    /** Returns the number of rows deleted. */
+    /** Returns the number of rows that the tablets have deleted. The delivery counts those that were judged again. */
     long run() {
         try (BlockSnapshot snapshot = context.pin(count.relation())) {
             try (Rows counted = context.compute(count)) {
@@ -203,7 +203,7 @@ final class SweptDelete {
         try (Spool toRead = Spool.of(context);
                 Spool changes = Spool.of(context)) {
             spared.forEach(toRead::add);
-            deletedRows += fromRows.readAndSend(toRead, changes, _ -> {});
+            fromRows.readAndWrite(toRead, changes);
         }
     }
 

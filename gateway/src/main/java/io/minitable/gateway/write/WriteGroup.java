@@ -2,7 +2,6 @@ package io.minitable.gateway.write;
 
 import io.minitable.client.Row;
 import io.minitable.client.Table;
-import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.StatementContext;
@@ -12,12 +11,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
-/** Neighbouring statements of a batch, for one table, that are sent together. */
-public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
+/** Neighbouring statements of a batch, for one table, that are run together. */
+public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupByKey {
     public static final int MAX_STATEMENTS = 1_000;
     private static final int MAX_BYTES = 2 << 20;
 
@@ -26,8 +23,8 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
         /** Runs one wait, under the time limit of a statement and where it can be cancelled. */
         <T> T await(Supplier<T> wait);
 
-        /** Answers the client. Statements come in their order. */
-        void succeeded(int statement, String tag);
+        /** Answers the client. Statements come in their order. The tag may change until the transaction has been committed. */
+        void succeeded(int statement, Supplier<String> tag);
 
         /** Hears that keeping the order of the statements has made them wait for many commits in turn. */
         void wasSlowedByOrder(int commits);
@@ -50,13 +47,12 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
         this.oldRows = context.services().memory().claim(Use.OLD_ROWS);
     }
 
-    /** An empty group, in the order that the session has asked for. */
+    /** An empty group. Its statements are held, unless the session has asked for them to go row by row. */
     public static WriteGroup of(StatementContext context, Table table, ReadSize readSize) {
-        return context.isInBlock()
-                        || context.session()
-                                .settings()
-                                .get(KnownSettings.BATCH_ORDER)
-                                .equals(KnownSettings.BY_KEY)
+        if (context.isInBlock() || context.session().transaction().spansStatements()) {
+            return new HeldGroup(context, table, readSize);
+        }
+        return context.session().settings().get(KnownSettings.BATCH_ORDER).equals(KnownSettings.BY_KEY)
                 ? new GroupByKey(context, table, readSize)
                 : new OrderedGroup(context, table, readSize);
     }
@@ -84,6 +80,7 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
 
     /** Runs some of the first statements, perhaps none, and returns how many. The others have had no effect. */
     public final int run(Progress progress) {
+        context.prepareToWrite(table);
         try (held;
                 oldRows) {
             return send(progress);
@@ -92,20 +89,11 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
 
     abstract int send(Progress progress);
 
-    final List<CompletableFuture<WriteResult>> sendAll(List<Change> changes, IntFunction<LoneWrite> origins) {
-        if (context.isInBlock()) {
-            // Holding them reads rows too, and must not wait for memory that this group has.
-            oldRows.close();
-        }
-        return SpooledRows.sendOrHold(
-                context, table, changes, i -> origins.apply(i).recipe());
-    }
-
     /** For each of some first statements, at least one, its row if it is a guess and has one. */
     final List<Optional<Row>> readAhead(List<LoneWrite> some, Progress progress) {
         List<Key> keys =
                 some.stream().filter(LoneWrite::isGuess).map(LoneWrite::key).toList();
-        context.held().requireUnwritten(table.id(), keys);
+
         List<Optional<Row>> read = keys.isEmpty()
                 ? List.of()
                 : progress.await(() -> readSize.read(table, keys, 0, oldRows, context.cancellation()));

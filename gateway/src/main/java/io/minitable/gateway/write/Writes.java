@@ -1,7 +1,6 @@
 package io.minitable.gateway.write;
 
 import io.minitable.core.Key;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.estimate.WriteGuard;
 import io.minitable.gateway.statement.Plan;
@@ -24,17 +23,27 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Plans INSERT, UPDATE and DELETE, and picks the cheapest way that is right. */
 public final class Writes {
+    /** A DELETE beside other statements is held with them up to so many rows. Beyond that, it is swept. */
+    private static final int MAX_HELD_DELETES = 1_000_000;
+
+    /** What a statement's subqueries count for, so that a transaction keeps only some dozens of snapshots. */
+    private static final int SUBQUERIES_BYTES = 1 << 20;
+
     private final StatementContext context;
     private final BoundWrite write;
     private final Returning returning;
+    private final Delivery delivery;
 
     private Writes(StatementContext context, BoundWrite write) {
         this.context = context;
         this.write = write;
         this.returning = new Returning(context, write);
+        this.delivery = new Delivery(context, write.table(), write.returning().isEmpty() ? null : returning);
     }
 
     public static Plan plan(Statement.Write statement, Parameters parameters, StatementContext context) {
@@ -75,14 +84,18 @@ public final class Writes {
                 isOwn && table.samples().isEmpty());
         context.session().transaction().requireIsolationKept(command(bound), () -> WriteGuard.isOfOneRow(bound));
         if (context.isInBlock() && Returning.needsTimestamp(bound)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "a row has no " + TableSchema.COMMIT_TIMESTAMP + " until its block is committed",
-                    "Use autocommit, or read it after COMMIT.");
+            throw StatementContext.noTimestampYet();
         }
         context.awaitEarlierWrites();
         var subqueries = new Subqueries(context, bound);
         try {
-            Result result = new Writes(context, subqueries.fix()).run(picksByTables(bound));
+            var writes = new Writes(context, subqueries.fix());
+            Result result = writes.run(picksByTables(bound));
+            if (subqueries.holdsSomething() && writes.delivery.isRevisable()) {
+                context.held().keepRevisable(SUBQUERIES_BYTES);
+                context.held().closeAtEnd(subqueries::close);
+                return result;
+            }
             return new Result(
                     Rows.of(result.rows(), () -> {
                         subqueries.close();
@@ -108,18 +121,13 @@ public final class Writes {
 
     private Result run(boolean mustScan) {
         try {
-            long rows = switch (write.action()) {
-                case BoundWrite.Insert insert -> new Inserts(context, write, insert, returning::add).run();
+            switch (write.action()) {
+                case BoundWrite.Insert insert -> new Inserts(context, write, insert, delivery).run();
                 case BoundWrite.Update update -> change(update.condition(), update.assignments(), mustScan);
                 case BoundWrite.Delete delete -> change(delete.condition(), List.of(), mustScan);
-            };
-            if (context.isInBlock()
-                    && rows > 0
-                    && write.action() instanceof BoundWrite.Delete
-                    && !write.returning().isEmpty()) {
-                context.held().noteHandedOut(context.source(write.table()).name(), rows);
             }
-            return new Result(returning, sent -> tag(write, rows));
+            Supplier<String> tag = tag(write, delivery.rowCount());
+            return new Result(returning, _ -> tag.get());
         } catch (RuntimeException failure) {
             returning.close();
             throw failure;
@@ -134,46 +142,65 @@ public final class Writes {
         };
     }
 
-    static String tag(BoundWrite write, long rows) {
-        return command(write) + (write.action() instanceof BoundWrite.Insert ? " 0 " : " ") + rows;
+    /** The command tag, with the count as it is when that is asked for. */
+    static Supplier<String> tag(BoundWrite write, LongSupplier rows) {
+        String prefix = command(write) + (write.action() instanceof BoundWrite.Insert ? " 0 " : " ");
+        return () -> prefix + rows.getAsLong();
     }
 
-    private long change(Scalar condition, List<BoundWrite.Assignment> assignments, boolean mustScan) {
+    private void change(Scalar condition, List<BoundWrite.Assignment> assignments, boolean mustScan) {
         KeySelection picked =
                 KeySelection.of(write.table().schema(), write.target().columns(), Scalars.conjuncts(condition));
-        boolean byKeys = picked.isPoints() && !mustScan;
+        // No scan can tell that a row has been written since the subqueries' snapshot, as the transaction's own have.
+        boolean byKeys = picked.isPoints()
+                && (!mustScan || context.held().hasAny(write.table().id(), picked.keys()));
         // A row that was read by its key need not be tested for that key.
         var rule = new RowRule(write, byKeys ? picked.residual() : List.of(condition), assignments, List.of());
-        var fromRows = new RowChanges(context, context.source(write.table()), rule);
-        Optional<SweptDelete> sweep = byKeys || mustScan ? Optional.empty() : SweptDelete.of(context, write, fromRows);
+        var fromRows = new RowChanges(context, delivery, rule);
+        if (byKeys) {
+            changeByKeys(picked.keys(), rule, fromRows);
+            return;
+        }
+        Optional<SweptDelete> sweep = mustScan ? Optional.empty() : SweptDelete.of(context, write, fromRows);
         try (Spool changes = Spool.of(context)) {
-            if (sweep.isPresent()) {
-                rule.scan(context, Spool.BATCH_ROWS, changes::add);
-                return changes.count() < Spool.BATCH_ROWS
-                        ? send(changes, fromRows)
-                        : sweep.get().run();
-            }
-            if (!byKeys) {
+            if (sweep.isEmpty()) {
                 rule.scan(context, changes::add);
                 changes.interleave();
-                return send(changes, fromRows);
+                write(changes, fromRows);
+                return;
             }
-            Optional<Function<Key, Change>> blind = rule.withoutReading(List.of());
+            long limit = delivery.mayHold() ? MAX_HELD_DELETES : Spool.BATCH_ROWS;
+            rule.scan(context, limit, changes::add);
+            if (changes.count() < limit) {
+                write(changes, fromRows);
+                return;
+            }
+        }
+        delivery.goRowByRow();
+        delivery.addSent(sweep.get().run());
+    }
+
+    private void changeByKeys(List<Key> keys, RowRule rule, RowChanges fromRows) {
+        if (rule.readsTimestamp()) {
+            context.requireCommitted(write.table().id(), keys);
+        }
+        Optional<Function<Key, Change>> blind = rule.withoutReading(List.of());
+        try (Spool changes = Spool.of(context);
+                Spool toRead = Spool.of(context)) {
             if (blind.isPresent()) {
-                picked.keys().stream().map(blind.get()).forEach(changes::add);
-                return send(changes, Sender.Revision.DROP);
-            }
-            try (Spool toRead = Spool.of(context)) {
-                picked.keys().forEach(key -> toRead.add(Change.toRead(key)));
-                return fromRows.readAndSend(toRead, changes, returning::add);
+                keys.stream().map(blind.get()).forEach(changes::add);
+                write(changes, Sender.Revision.DROP);
+            } else {
+                keys.forEach(key -> toRead.add(Change.toRead(key)));
+                fromRows.readAndWrite(toRead, changes);
             }
         }
     }
 
-    private long send(Spool changes, Sender.Revision revision) {
+    private void write(Spool changes, Sender.Revision revision) {
         if (changes.count() > 1) {
             RowGrowth.check(context, write.table(), changes);
         }
-        return new Sender(context, context.source(write.table()), revision, returning::add).sendAll(changes);
+        delivery.write(changes, revision);
     }
 }

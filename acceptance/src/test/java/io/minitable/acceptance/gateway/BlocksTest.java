@@ -18,8 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
-/** JDBC with autocommit off, under {@code minitable.transactions = buffered}. Each test has a table with the rows 1 and 2. */
-class BufferedBlocksTest {
+/** JDBC with autocommit off. Each test has a table with the rows 1 and 2. */
+class BlocksTest {
     private static final String UPSERT = "INSERT INTO %s VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
 
     private Sql loader;
@@ -33,7 +33,7 @@ class BufferedBlocksTest {
         other = Sql.connect(1);
         other.run(named("CREATE TABLE %s (id integer PRIMARY KEY, n integer) WITH (tablet_splits = '{2,5000}')"));
         other.run(named("INSERT INTO %s VALUES (1, 10), (2, 20)"));
-        loader.run("SET minitable.transactions = buffered");
+
         loader.connection().setAutoCommit(false);
     }
 
@@ -116,17 +116,77 @@ class BufferedBlocksTest {
     }
 
     @Test
-    void whatWouldHaveToSeeTheBlocksWritesIsRefused() throws Exception {
+    void aBlockReadsItsOwnWritesByKey() throws Exception {
+        load("INSERT INTO %s VALUES (3, 30), (4, 40)");
+        load("DELETE FROM %s WHERE id IN (1, 4)");
+        load("INSERT INTO %s VALUES (5, 50) ON CONFLICT (id) DO UPDATE SET n = excluded.n");
+
+        assertThat(own("SELECT * FROM %s WHERE id IN (1, 2, 3, 4, 5, 6) ORDER BY id"))
+                .isEqualTo("2|20 3|30 5|50");
+        assertThat(own("SELECT n FROM %s WHERE id = 2 AND _commit_ts > 0")).isEqualTo("20");
+        assertThat(own("SELECT count(*) FROM %s WHERE id = 3 AND n > 30")).isEqualTo("0");
+        assertThat(own("SELECT a.n + b.n FROM %1$s a, %1$s b WHERE a.id = 3 AND b.id = 2"))
+                .isEqualTo("50");
+        load("SAVEPOINT before");
+        load("UPDATE %s SET n = 0 WHERE id IN (2, 3)");
+        assertThat(own("SELECT sum(n) FROM %s WHERE id IN (2, 3, 5)")).isEqualTo("50");
+        load("ROLLBACK TO before");
+        assertThat(own("SELECT sum(n) FROM %s WHERE id IN (2, 3, 5)")).isEqualTo("100");
+        load("TRUNCATE %s");
+        assertThat(own("SELECT n FROM %s WHERE id = 2")).isEmpty();
+        load("INSERT INTO %s VALUES (2, 22)");
+        assertThat(own("SELECT n FROM %s WHERE id IN (2, 3)")).isEqualTo("22");
+        assertThat(rows()).isEqualTo("1|10 2|20");
+    }
+
+    @Test
+    void aBlockComputesFromRowsThatItHasWritten() throws Exception {
+        load("INSERT INTO %s VALUES (3, 30)");
+        assertThat(own("UPDATE %s SET n = n + 1 WHERE id IN (1, 3) RETURNING n"))
+                .isEqualTo("11 31");
+        load("UPDATE %1$s SET n = n * 2 WHERE id = 1; UPDATE %1$s SET n = sqrt(n + 3) WHERE id = 1");
+        load("INSERT INTO %1$s VALUES (3, 1), (4, 1) ON CONFLICT (id) DO UPDATE SET n = %1$s.n + 1");
+        load("UPDATE %1$s SET n = n + (SELECT n FROM %1$s WHERE id = 3) WHERE id = 4");
+        assertThat(load("DELETE FROM %s WHERE id = 3 AND n = 31")).isZero();
+        load("INSERT INTO %1$s SELECT 6000, n FROM %1$s WHERE id = 4");
+        PreparedStatement add = loader.prepare(named("UPDATE %s SET n = n + ? WHERE id = 2"));
+        for (int i = 0; i < 2_000; i++) {
+            Sql.with(add, 1).addBatch();
+        }
+        assertThat(add.executeBatch()).containsOnly(1);
+
+        loader.connection().commit();
+
+        assertThat(rows()).isEqualTo("1|5 2|2020 3|32 4|33 6000|33");
+        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) FROM %s")))
+                .isEqualTo("1");
+    }
+
+    /** PostgreSQL would have locked the row at the update, and so kept what was read of it true. */
+    @Test
+    void whatABlockHasReadOfARowThatItHasWrittenIsACondition() throws Exception {
+        other.run(named("ALTER TABLE %s ADD m integer DEFAULT 0"));
+        load("UPDATE %s SET m = 1 WHERE id = 1");
+        other.run(named("UPDATE %s SET n = 11 WHERE id = 1"));
+        assertThat(own("SELECT n, m FROM %s WHERE id = 1")).isEqualTo("11|1");
+        other.run(named("UPDATE %s SET n = 12 WHERE id = 1"));
+
+        loader.refuses("40001", "COMMIT");
+
+        assertThat(rows()).isEqualTo("1|12|0 2|20|0");
+    }
+
+    @Test
+    void anyOtherWayToSeeTheBlocksWritesIsRefused() throws Exception {
         for (String reader : List.of(
                 "SELECT count(*) FROM %s",
-                "SELECT n FROM %s WHERE id = 3",
+                "SELECT _commit_ts FROM %s WHERE id = 3",
                 "EXPLAIN ANALYZE SELECT * FROM %s",
-                "UPDATE %s SET n = n + 1 WHERE id = 3",
-                "UPDATE %1$s SET n = n + 1 WHERE id = 1; UPDATE %1$s SET n = n + 1 WHERE id = 3",
+                "UPDATE %s SET n = n + 1 WHERE id = 3 AND _commit_ts > 0",
+                "DELETE FROM %1$s WHERE id = 1; DELETE FROM %1$s WHERE id = 3 AND _commit_ts = 1",
                 "DELETE FROM %s WHERE id = 3 AND _commit_ts = 1",
                 "DELETE FROM %s WHERE n = 30",
                 "INSERT INTO %1$s SELECT id + 10, n FROM %1$s",
-                "INSERT INTO %1$s VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET n = %1$s.n + 1",
                 "INSERT INTO %s VALUES (4, 40) RETURNING _commit_ts",
                 "ALTER TABLE %s ADD COLUMN more integer")) {
             load("INSERT INTO %s VALUES (3, 30)");
@@ -138,7 +198,7 @@ class BufferedBlocksTest {
     }
 
     @Test
-    void aCommitThatWasOvertakenSaysWhetherAnythingIsWritten() throws Exception {
+    void aCommitThatWasOvertakenWritesNothing() throws Exception {
         load("UPDATE %s SET n = n + 1 WHERE id = 1");
         other.run(named("UPDATE %s SET n = n + 5 WHERE id = 1"));
         loader.refuses("40001", "COMMIT");
@@ -146,7 +206,10 @@ class BufferedBlocksTest {
         load("INSERT INTO %s VALUES (3, 30), (6000, 0)");
         other.run(named("INSERT INTO %s VALUES (3, 31)"));
         loader.refuses("23505", "COMMIT");
-        assertThat(rows()).isEqualTo("1|15 2|20 3|31");
+        load("INSERT INTO %s VALUES (5, 50), (6000, 0) ON CONFLICT DO NOTHING");
+        other.run(named("INSERT INTO %s VALUES (5, 51)"));
+        loader.refuses("40001", "COMMIT");
+        assertThat(rows()).isEqualTo("1|15 2|20 3|31 5|51");
 
         load("INSERT INTO %s VALUES (4, 40)");
         other.run(named("TRUNCATE %s"));
@@ -231,8 +294,25 @@ class BufferedBlocksTest {
         }
     }
 
+    /** These are also the blocks that can be committed before an upgrade is finished. */
     @Test
-    void theDefaultRefusesAndNamesTheSetting() throws Exception {
+    void withoutAtomicCommitsABlockOfOneTableIsCheckedAndSentRowByRow() throws Exception {
+        loader.run("SET minitable.atomic = off; COMMIT");
+        load("INSERT INTO %s VALUES (3, 30), (6000, 0)");
+        other.run(named("INSERT INTO %s VALUES (6000, 1)"));
+        loader.refuses("23505", "COMMIT");
+        load("INSERT INTO %1$s VALUES (0, 0), (3, 30); UPDATE %1$s SET n = n + 1 WHERE id IN (3, 6000)");
+        loader.connection().commit();
+        assertThat(rows()).isEqualTo("0|0 1|10 2|20 3|31 6000|2");
+
+        load("TRUNCATE %1$s; INSERT INTO %1$s VALUES (1, 1), (2, 2), (7000, 3); DELETE FROM %1$s WHERE id = 2");
+        loader.connection().commit();
+        assertThat(rows()).isEqualTo("1|1 7000|3");
+    }
+
+    @Test
+    void aSessionCanRefuseWritesInBlocks() throws Exception {
+        other.run("SET minitable.transactions = refuse");
         other.connection().setAutoCommit(false);
 
         assertThat(Sql.fails("0A000", () -> other.run(named("INSERT INTO %s VALUES (3, 30)")))
@@ -241,15 +321,18 @@ class BufferedBlocksTest {
     }
 
     @Test
-    void theSettingFollowsAPooledClient() throws Exception {
+    void theSettingsFollowAPooledClient() throws Exception {
         try (Wire first = new Wire(TestCluster.shared());
                 Wire second = new Wire(TestCluster.shared())) {
-            first.send(query("SET minitable.transactions = buffered")).readThrough('Z');
+            first.send(query("SET minitable.transactions = buffered; SET minitable.atomic = off"))
+                    .readThrough('Z');
             PoolerTest.handOver(second, first.reported("DateStyle"));
             PoolerTest.handOver(first, "ISO");
 
             assertThat(second.value("SHOW minitable.transactions")).isEqualTo("buffered");
-            assertThat(first.value("SHOW minitable.transactions")).isEqualTo("refuse");
+            assertThat(first.value("SHOW minitable.transactions")).isEqualTo("atomic");
+            assertThat(second.value("SHOW minitable.atomic")).isEqualTo("off");
+            assertThat(first.value("SHOW minitable.atomic")).isEqualTo("on");
         }
     }
 
@@ -259,6 +342,10 @@ class BufferedBlocksTest {
 
     private long load(String sql) throws SQLException {
         return loader.run(named(sql));
+    }
+
+    private String own(String sql) throws SQLException {
+        return loader.rows(named(sql));
     }
 
     private String rows() throws SQLException {

@@ -1,0 +1,248 @@
+package io.minitable.acceptance.gateway;
+
+import static io.minitable.acceptance.gateway.Wire.BIND;
+import static io.minitable.acceptance.gateway.Wire.EXECUTE;
+import static io.minitable.acceptance.gateway.Wire.FLUSH;
+import static io.minitable.acceptance.gateway.Wire.SYNC;
+import static io.minitable.acceptance.gateway.Wire.parse;
+import static io.minitable.acceptance.gateway.Wire.query;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Splitter;
+import io.minitable.acceptance.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A statement, a COPY, a query string and a pipeline are each one transaction, which no rival makes fail. Each test has a table {@code t@}
+ * with the rows 1 and 2, in two tablets. The sign stands for a suffix of its own.
+ */
+class ImplicitTransactionsTest {
+    private static final AtomicInteger TESTS = new AtomicInteger();
+    private static final String OLD_ROWS = "1|10 2|20";
+
+    private final String suffix = "_implicit_" + TESTS.incrementAndGet();
+    private Wire writer;
+    private Sql other;
+
+    @BeforeEach
+    void connect() throws Exception {
+        writer = new Wire(TestCluster.shared());
+        other = Sql.connect(0);
+        beside("CREATE TABLE t@ (id integer PRIMARY KEY, n integer) WITH (tablet_splits = '{2}')");
+        beside("INSERT INTO t@ VALUES (1, 10), (2, 20)");
+    }
+
+    @AfterEach
+    void disconnect() throws Exception {
+        writer.close();
+        beside("DROP TABLE t@");
+        other.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            23505 # INSERT INTO t@ VALUES (0, 0), (2, 0), (3, 0)
+            23505 # INSERT INTO t@ SELECT i, 0 FROM generate_series(-20000, 20000) i WHERE i <> 1
+            22012 # INSERT INTO t@ VALUES (3, 0) RETURNING 1 / n
+            22012 # UPDATE t@ SET n = n - 10 RETURNING 1 / n
+            22012 # UPDATE t@ SET n = n + 1 WHERE id = 1; DELETE FROM t@ WHERE id = 2; SELECT 1 / 0
+            22012 # INSERT INTO t@ VALUES (3, 0) RETURNING id; SELECT n FROM t@ WHERE id = 3; SELECT 1 / 0
+            23505 # DELETE FROM t@ WHERE n = 10; INSERT INTO t@ VALUES (2, 0)
+            42P01 # INSERT INTO t@ VALUES (3, 0); SELECT * FROM missing@
+            """)
+    void anErrorLeavesNothing(String error, String statements) throws Exception {
+        assertThat(writer.send(query(named(statements))).readThrough('Z')).endsWith(error + " Z");
+        assertThat(rows()).isEqualTo(OLD_ROWS);
+    }
+
+    @Test
+    void aCopyWithAKeyThatExistsLeavesNothing() throws Exception {
+        Sql.fails("23505", () -> other.copy(named("COPY t@ FROM STDIN"), "0\t0\n2\t0\n3\t0\n"));
+        assertThat(rows()).isEqualTo(OLD_ROWS);
+    }
+
+    @Test
+    void allRowsGetTheTimestampThatIsReturned() throws Exception {
+        String returned = lastValueOf(
+                named("UPDATE t@ SET n = n + 1; INSERT INTO t@ VALUES (0, 0), (3, 0) RETURNING _commit_ts"));
+        assertThat(other.rows(named("SELECT count(*) FROM t@ WHERE _commit_ts = " + returned)))
+                .isEqualTo("4");
+
+        returned = lastValueOf(named("UPDATE t@ SET n = n + 1 RETURNING _commit_ts"));
+        assertThat(other.rows(named("SELECT count(*) FROM t@ WHERE _commit_ts = " + returned)))
+                .isEqualTo("4");
+    }
+
+    /** The pipeline's statements have all run when the rival writes. Their counts and rows must be as if it had come first. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = n - 1 WHERE id = 2 # UPDATE t@ SET n = n * 2 # 1 1 # 1|21 2|39
+            UPDATE t@ SET n = n + 1; UPDATE t@ SET n = n * 2 WHERE id = 1 # UPDATE t@ SET n = 0 WHERE id = 1 # 2 1 # 1|2 2|21
+            UPDATE t@ SET n = 0 WHERE id = 1 AND n = 10; DELETE FROM t@ WHERE id = 2 # UPDATE t@ SET n = 5 # 0 1 # 1|5
+            UPDATE t@ SET n = 0 WHERE id = 1 # DELETE FROM t@ WHERE id = 1 # 0 # 2|20
+            INSERT INTO t@ VALUES (3, 0), (4, 0) ON CONFLICT DO NOTHING # INSERT INTO t@ VALUES (3, 30) # 1 # 1|10 2|20 3|30 4|0
+            INSERT INTO t@ VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET n = t@.n + 1; DELETE FROM t@ WHERE id = 1 \
+                    # INSERT INTO t@ VALUES (3, 30) # 1 1 # 2|20 3|31
+            UPDATE t@ SET n = n + 1 WHERE id = 1; DELETE FROM t@ WHERE id = 1 AND n > 11 # UPDATE t@ SET n = 11 # 1 1 # 2|11
+            DELETE FROM t@ WHERE id = 1; INSERT INTO t@ VALUES (1, 0) # DELETE FROM t@ # 0 1 # 1|0
+            UPDATE t@ SET n = n + (SELECT max(n) FROM t@) WHERE id IN (SELECT id FROM t@) # UPDATE t@ SET n = 0 WHERE id = 1 # 2 # 1|20 2|40
+            INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = n + 1 WHERE id = 1 # TRUNCATE t@ # 1 0 # 3|0
+            """)
+    void aRowThatARivalHasChangedIsComputedAgain(String statements, String rival, String counts, String rows)
+            throws Exception {
+        runWithoutSync(statements);
+        beside(rival);
+
+        assertThat(writer.send(SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
+
+        assertThat(writer.tags().stream().filter(tag -> !tag.startsWith("SELECT")))
+                .map(tag -> tag.replaceAll(".* ", ""))
+                .containsExactly(counts.split(" ", -1));
+        assertThat(rows()).isEqualTo(rows);
+    }
+
+    @Test
+    void aLaterStatementMeetsTheRivalsRowAndReturnsWhatIsCommitted() throws Exception {
+        runWithoutSync("UPDATE t@ SET n = 0 WHERE id = 1");
+        beside("DELETE FROM t@ WHERE id = 1");
+
+        assertThat(lastValueOf(
+                        named("INSERT INTO t@ VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET n = t@.n + 1 RETURNING n")))
+                .isEqualTo("7");
+
+        assertThat(writer.tags()).containsExactly("UPDATE 0", "SELECT 1", "INSERT 0 1");
+        assertThat(rows()).isEqualTo("1|7 2|20");
+    }
+
+    @Test
+    void theCommitsErrorComesAtTheSync() throws Exception {
+        runWithoutSync("INSERT INTO t@ VALUES (0, 0); INSERT INTO t@ VALUES (3, 0)");
+        beside("INSERT INTO t@ VALUES (3, 30)");
+
+        assertThat(writer.send(SYNC).readThrough('Z')).isEqualTo("1 2 C 1 2 C 1 2 D C 23505 Z");
+        assertThat(rows()).isEqualTo(OLD_ROWS + " 3|30");
+    }
+
+    @Test
+    void aFlushCommitsOnlyIfACountCouldStillChange() throws Exception {
+        writer.send(parse(named("INSERT INTO t@ VALUES (3, 0)")), BIND, EXECUTE, FLUSH)
+                .readThrough('C');
+        assertThat(rows()).isEqualTo(OLD_ROWS);
+
+        writer.send(parse(named("DELETE FROM t@ WHERE id = 1")), BIND, EXECUTE, FLUSH)
+                .readThrough('C');
+        assertThat(rows()).isEqualTo("2|20 3|0");
+        assertThat(writer.send(query("SELECT 1 / 0")).readThrough('Z')).endsWith("40003 Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t@ ADD m integer; ALTER TABLE t@ DROP m",
+                "UPDATE t@ SET n = n WHERE id = 3 RETURNING _commit_ts",
+                "SELECT _commit_ts FROM t@ WHERE id = 3",
+                "SET minitable.atomic = off; UPDATE t@ SET n = n WHERE id = 3"
+            })
+    void whatATransactionCannotHoldCommitsTheWritesBeforeIt(String statement) throws Exception {
+        assertThat(writer.send(query(named("INSERT INTO t@ VALUES (3, 0); " + statement + "; SELECT 1 / 0")))
+                        .readThrough('Z'))
+                .endsWith("40003 Z");
+        assertThat(rows()).isEqualTo(OLD_ROWS + " 3|0");
+    }
+
+    @Test
+    void aQuerySeesTheWritesBeforeIt() throws Exception {
+        assertThat(lastValueOf(named("INSERT INTO t@ VALUES (3, 3); UPDATE t@ SET n = n + 1; SELECT sum(n) FROM t@")))
+                .isEqualTo("36");
+    }
+
+    @Test
+    void transfersThatRaceNeverFailAndKeepTheirSum() throws Exception {
+        List<Callable<Boolean>> sessions = IntStream.range(0, 4)
+                .<Callable<Boolean>>mapToObj(number -> () -> {
+                    try (Sql sql = Sql.connect(number % 2)) {
+                        for (int i = 0; i < 25; i++) {
+                            sql.run(named(
+                                    "UPDATE t@ SET n = n - %3$d WHERE id = %1$d; UPDATE t@ SET n = n + %3$d WHERE id = %2$d"
+                                            .formatted(1 + number % 2, 2 - number % 2, number + 1)));
+                            assertThat(sql.rows(named("SELECT sum(n) FROM t@"))).isEqualTo("30");
+                        }
+                    }
+                    return true;
+                })
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Boolean> ended : threads.invokeAll(sessions)) {
+                assertThat(ended.get()).isTrue();
+            }
+        }
+        assertThat(rows()).isEqualTo("1|60 2|-30");
+    }
+
+    @Test
+    void aLargeUpdateEndsBesideASteadyRivalAndLosesNoIncrement() throws Exception {
+        beside("INSERT INTO t@ SELECT i, 0 FROM generate_series(3, 20000) i");
+        CompletableFuture<String> answer = CompletableFuture.supplyAsync(() -> {
+            try {
+                return writer.send(query(named("UPDATE t@ SET n = n + 1"))).readThrough('Z');
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
+        int increments = 0;
+        for (; !answer.isDone(); increments++) {
+            beside("UPDATE t@ SET n = n + 1 WHERE id = " + (1 + increments % 4 * 5_000));
+        }
+
+        assertThat(answer.get()).isEqualTo("C Z");
+        assertThat(writer.tags()).containsExactly("UPDATE 20000");
+        assertThat(other.rows(named("SELECT sum(n) FROM t@"))).isEqualTo(Integer.toString(20_030 + increments));
+    }
+
+    /** Returns once the gateway has run them all, which no answer can show, since asking for one may commit. */
+    private void runWithoutSync(String statements) throws IOException {
+        String marker = named("SELECT 'ran@'");
+        for (String statement : Splitter.on(';').split(named(statements) + ";" + marker)) {
+            writer.send(parse(statement), BIND, EXECUTE);
+        }
+        await().atMost(TestCluster.PATIENCE)
+                .pollInterval(Duration.ofMillis(5))
+                .until(() -> other.rows("SELECT query FROM pg_stat_activity WHERE pid = " + writer.processId())
+                        .equals(marker));
+    }
+
+    private String lastValueOf(String statements) throws IOException {
+        assertThat(writer.send(query(statements)).readThrough('Z')).endsWith("D C Z");
+        return writer.lastValue();
+    }
+
+    private String named(String sql) {
+        return sql.replace("@", suffix);
+    }
+
+    private void beside(String sql) throws SQLException {
+        other.run(named(sql));
+    }
+
+    private String rows() throws SQLException {
+        return other.rows(named("SELECT * FROM t@ ORDER BY id"));
+    }
+}

@@ -1,0 +1,187 @@
+package io.minitable.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.minitable.client.Row;
+import io.minitable.client.Table;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.statement.Transaction;
+import io.minitable.sql.tree.Table.Stored;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one statement's changes take effect. This is the only place that chooses:
+ *
+ * <ul>
+ *   <li>They are <em>held</em> if the transaction has other statements that write, or may have.
+ *   <li>Otherwise they are <em>committed</em> at once, straight from the statement's spool.
+ *   <li>They go <em>row by row</em> if there is only one, for which that is the same, or if the session has no atomic commits.
+ * </ul>
+ */
+final class Delivery {
+    private final StatementContext context;
+    private final Table table;
+    private final @Nullable Returning returning;
+    private @Nullable SpooledRows rows;
+    private @Nullable HeldStatement held;
+
+    /** Where the statement's entries begin among the held rows. */
+    private long start;
+
+    private boolean isRowByRow;
+    private long sentRows;
+
+    /** @param returning gets the changes that are made, if the statement returns rows */
+    Delivery(StatementContext context, Stored stored, @Nullable Returning returning) {
+        this.context = context;
+        this.table = context.source(stored);
+        this.returning = returning;
+        context.prepareToWrite(table);
+    }
+
+    Table table() {
+        return table;
+    }
+
+    /** How many rows the statement has changed. While it is {@linkplain #isRevisable revisable}, that may change. */
+    LongSupplier rowCount() {
+        HeldStatement statement = held;
+        long sent = sentRows;
+        return statement == null ? () -> sent : () -> statement.rows;
+    }
+
+    /** Whether the transaction's commit may run the statement again on some rows. */
+    boolean isRevisable() {
+        return rows != null && held != null && context.held().holds(rows) && rows.isRevisable(held);
+    }
+
+    /** For a statement that no commit could hold. What the transaction has held so far is committed first. */
+    void goRowByRow() {
+        context.commitHeld();
+        isRowByRow = true;
+    }
+
+    /** Counts rows that the statement has changed in another way. */
+    void addSent(long count) {
+        sentRows += count;
+    }
+
+    boolean mayHold() {
+        return context.isInBlock()
+                || (!isRowByRow && context.session().transaction().holdsNextWrite());
+    }
+
+    /** The rows to compute these changes from, given the stored ones. */
+    List<Optional<Row>> see(RowChanges rule, List<Change> wanted, List<Optional<Row>> stored) {
+        if (!context.held().hasAny(table.id(), Lists.transform(wanted, Change::key))) {
+            return stored;
+        }
+        context.markHeld();
+        HeldStatement statement = beginHolding(rule);
+        return requireNonNull(rows).see(context, statement, wanted, stored);
+    }
+
+    private HeldStatement beginHolding(Sender.Revision revision) {
+        if (held == null) {
+
+            rows = SpooledRows.of(context, table);
+            start = rows.sizeBytes();
+            held = rows.begin(revision);
+        }
+        return held;
+    }
+
+    /** Makes the changes, which are to distinct keys. */
+    void write(Spool changes, Sender.Revision revision) {
+        write(changes, revision, false);
+    }
+
+    /** @param repeatsKeys whether some key has several changes, which count in their order */
+    void write(Spool changes, Sender.Revision revision, boolean repeatsKeys) {
+        boolean isAtomic = !isRowByRow && context.session().transaction().commitsAtomically();
+        if (mayHold() || (isAtomic && (repeatsKeys || (returning != null && returning.mayFail())))) {
+            hold(changes, revision);
+            return;
+        }
+        context.commitHeld();
+        if (isAtomic && changes.count() > 1) {
+            commit(changes, revision);
+        } else {
+            sentRows += Sender.send(context, table, changes, revision, this::report);
+        }
+    }
+
+    private void report(Change made) {
+        if (returning != null) {
+            returning.add(made);
+        }
+    }
+
+    private void commit(Spool changes, Sender.Revision revision) {
+        try (RevisedChanges revised = new RevisedChanges(context)) {
+            var count = new AtomicLong(changes.count());
+            Sender.Revision noted = (missed, sink) -> {
+                if (!revision.failsOnMiss()) {
+                    missed.forEach(change -> revised.drop(change.key()));
+                    count.addAndGet(-missed.size());
+                }
+                revision.revise(missed, change -> {
+                    revised.replace(change);
+                    count.incrementAndGet();
+                    sink.accept(change);
+                });
+            };
+            var part = new AtomicCommit.Part(table, () -> revised.applyTo(changes.reader()), noted);
+            long timestamp = AtomicCommit.neverOvertaken(() -> AtomicCommit.run(context, List.of(part), null));
+            sentRows += count.get();
+            reportAll(revised.applyTo(changes), timestamp);
+        }
+    }
+
+    private void reportAll(Batches made, long timestamp) {
+        if (returning != null) {
+            for (List<Change> batch = made.takeBatch(); !batch.isEmpty(); batch = made.takeBatch()) {
+                batch.forEach(change -> report(change.committedAt(timestamp)));
+            }
+        }
+    }
+
+    private void hold(Spool changes, Sender.Revision revision) {
+        HeldStatement statement = beginHolding(revision);
+        SpooledRows into = requireNonNull(rows);
+        Sender.hold(context, into, statement, changes);
+        changes.close();
+        Transaction transaction = context.session().transaction();
+        if (returning == null) {
+            if (transaction.endsWithStatement()) {
+                context.commitHeld();
+            }
+            return;
+        }
+        try (Spool made = Spool.of(context);
+                RevisedChanges revised = new RevisedChanges(context)) {
+            into.log().forEachFrom(start, entry -> {
+                if (entry.statement() == statement.number) {
+                    made.add(
+                            entry.isApplied()
+                                    ? entry.change()
+                                    : Change.check(entry.change().key()));
+                }
+            });
+            long timestamp = 0;
+            // The client must be sent no row that the commit could still change.
+            if (!context.isInBlock()
+                    && (transaction.endsWithStatement() || isRevisable() || returning.needsTimestamp())) {
+                returning.tryOn(revised.applyTo(made.reader()));
+                statement.revised = revised;
+                timestamp = context.commitHeld();
+            }
+            reportAll(revised.applyTo(made), timestamp);
+        }
+    }
+}
