@@ -182,13 +182,15 @@ final class EntryWrites {
         for (int i = 0; i < keys.size(); i++) {
             Mutation mutation = write.getMutations(i);
             Long result = earlier.isEmpty() ? null : earlier.get(mutation.getPosition());
-            if (i > 0 && stopsAt(write.getOrder(), results.getLast())) {
+            if (result == null ? wouldOvertake(write, mutation, keys.get(i), parked) : result == LOCKED) {
+                result = LOCKED;
+            } else if (i > 0 && stopsAt(write.getOrder(), results.getLast())) {
                 result = results.getLast();
             } else if (result == null && mutation.getRefusal() != Mutation.Refusal.NONE) {
                 result = resultOf(mutation.getRefusal());
             } else if (result == null && hasReadEnough()) {
                 break;
-            } else if (result == null && meetsLock(write, mutation, keys.get(i), parked)) {
+            } else if (result == null && parts.locking(keys.get(i)) != null) {
                 // A sweep passes over the row, as over one that was changed since it was read.
                 result = write.hasSweptKeys() ? 0 : LOCKED;
             } else if (result == null && mutation.getKind() == Mutation.Kind.CHECK) {
@@ -235,10 +237,9 @@ final class EntryWrites {
         return new WriteResult.Committed(results);
     }
 
-    /** Whether its key is locked, or was for an earlier mutation of its client, which it would otherwise overtake. */
-    private boolean meetsLock(WriteRequest write, Mutation mutation, Key key, @Nullable Set<Key> parked) {
-        return parts.locking(key) != null
-                || (parked != null && parked.contains(key))
+    /** Whether it comes after a mutation of its key that met a lock, and will be sent again. Any other result would break that chain. */
+    private boolean wouldOvertake(WriteRequest write, Mutation mutation, Key key, @Nullable Set<Key> parked) {
+        return (parked != null && parked.contains(key))
                 || (write.getParksLockedKeys() && retries.followsLockedKey(mutation, write));
     }
 

@@ -223,9 +223,9 @@ public final class Tablet {
             next = Math.max(steps.time(), command.getCommits().getDrainTo());
             changes = drain(command).run(next);
             if (!changes.isEmpty()) {
-                // They may lie below earlier changes, and yet the version has to differ.
-                unchangedSince = Math.max(unchangedSince + 1, changes.getLast().timestamp());
-                next = Math.max(next, unchangedSince);
+                // Their own timestamps may lie below earlier entries, so they would not tell this state from the last.
+                next = Math.max(next, last + 1);
+                unchangedSince = next;
             }
         }
         era = Overrun.eraAfter(era, command, last, next);

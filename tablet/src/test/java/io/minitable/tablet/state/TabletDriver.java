@@ -1,6 +1,9 @@
 package io.minitable.tablet.state;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.Key;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletDescriptor;
@@ -47,6 +50,44 @@ final class TabletDriver {
 
     List<Long> write(long proposed, WriteRequest request) {
         return ((WriteResult.Committed) attempt(proposed, request)).timestamps();
+    }
+
+    WriteResult.Staged stage(long proposed, WriteRequest request) {
+        return (WriteResult.Staged) attempt(proposed, request);
+    }
+
+    WriteResult attempt(long proposed, long key, CommitStep step) {
+        return apply(stepEntry(proposed, Requests.key(key), step)).getFirst();
+    }
+
+    CommitState step(long proposed, long key, CommitStep step) {
+        return ((WriteResult.Staged) attempt(proposed, key, step)).state();
+    }
+
+    static TabletCommand.Builder stepEntry(long proposed, Key key, CommitStep step) {
+        return TabletCommand.newBuilder()
+                .setProposedTimestamp(proposed)
+                .setCommits(TabletCommand.Commits.newBuilder()
+                        .addSteps(TabletCommand.Commits.Step.newBuilder()
+                                .setKey(key.toByteString())
+                                .setStep(step)));
+    }
+
+    /** One entry that drains up to so many keys of whichever parts are due. */
+    void drain(long proposed, int keys) {
+        apply(drainEntry(proposed, keys));
+    }
+
+    TabletCommand.Builder drainEntry(long proposed, int keys) {
+        return TabletCommand.newBuilder()
+                .setProposedTimestamp(proposed)
+                .setCommits(TabletCommand.Commits.newBuilder()
+                        .addAllDrains(tablet.parts().all().stream()
+                                .filter(CommitPart::isDecided)
+                                .map(CommitPart::id)
+                                .toList())
+                        .setDrainKeys(keys)
+                        .setDrainBytes(1 << 20));
     }
 
     void tick(long proposed) {
