@@ -146,6 +146,7 @@ specification that it was built to. None of them is in this repository.
 - [The first minute, and answers that were sent old](the-first-minute.md)
 - [The slowest panels](the-slowest-panels.md)
 - [Upgrades without a stop](rolling-upgrades.md)
+- [Leaving release 0.4 behind](leaving-the-fourth-release.md)
 - [Backups as the cluster's jobs](backups-as-jobs.md)
 - [Settings and certificates that change while nodes run](live-settings.md)
 - [A table's first sample, and reads of its source](the-first-watermark.md)

@@ -12,4 +12,4 @@ Ten of the test queries, stored as views, also failed on a gateway of 0.4.0: `js
 **Open for views,** which only gateways bind, and which hold no data. No fix was built. Only the binder of 0.4.0 can say what it takes, and gating the ten by hand would leave all that the test queries lack.
 Refusing every new view until `finish_upgrade` would close it, but stop scripts that work on both releases.
 
-**Tests.** `GeneratedColumnsTest.whatTheFormerReleaseCannotComputeWaitsForTheEndOfTheUpgrade`, and `UnfinishedUpgradeTest`, marked `@KnownBug`.
+**Tests.** `GeneratedColumnsTest.whatTheFormerReleaseCannotComputeWaitsForTheEndOfTheUpgrade`. The test of the views went when 0.6 stopped working beside 0.4.

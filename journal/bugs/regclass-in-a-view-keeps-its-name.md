@@ -8,6 +8,6 @@
 
 **Fix.** A view or a function records such a literal as a source too. As in PostgreSQL, `'docs'::text::regclass` is still looked up at each use.
 
-**Cost.** Dropping the table needs `CASCADE`. A view from 0.4.0 goes by the name until it is replaced, and so does a literal that names a primary key's index.
+**Cost.** Dropping the table needs `CASCADE`. A literal that names a primary key's index goes by the name. So did a view from 0.4.0, until [0.6](../leaving-the-fourth-release.md).
 
 **Test.** `SearchPathTest.aRegclassLiteralKeepsToItsTableInAViewOrAFunction`.

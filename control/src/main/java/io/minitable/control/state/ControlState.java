@@ -417,7 +417,7 @@ public final class ControlState {
         }
     }
 
-    /** No client was listed under an earlier version. */
+    /** No client was listed under an earlier version, and nodes of 0.5 still serve those. */
     private void raiseClusterVersion(VersionState raised) {
         boolean listedClients = catalog().clusterVersion().isAtLeast(FIRST_TO_LIST_CLIENTS);
         catalog.raiseClusterVersion(raised);

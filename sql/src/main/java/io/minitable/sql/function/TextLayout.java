@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 final class TextLayout {
     private static final Pattern FORMAT_PART = Pattern.compile("%([0-9]{1,4}\\$)?(-?[1-9][0-9]{0,2})?([sIL%]?)|[^%]+");
 
+    /** The generated columns of earlier releases go without the check. */
     static final ClusterVersion NAME_CHECK_SINCE = new ClusterVersion(5);
 
     private TextLayout() {}
