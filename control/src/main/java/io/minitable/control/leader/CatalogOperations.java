@@ -226,7 +226,8 @@ final class CatalogOperations {
             return CatalogWaits.freesName(change)
                     || BlockChanges.stepsOf(change).stream()
                             .anyMatch(step -> step.hasTruncateTable()
-                                    || isInUse(step.getRename().getNewName()));
+                                    || (!step.hasRename() && redefines(step))
+                                    || takenNames(step).stream().anyMatch(this::isInUse));
         }
         return change.hasAlterTable()
                 || change.hasRename()

@@ -278,10 +278,12 @@ final class CatalogWaits {
     /** The old tables are sealed side by side. */
     private OperationResponse awaitBlock(long requestId, CatalogChange change) {
         Catalog catalog = term.state().catalog();
-        List<OperationResponse> ofTables = change.getBlock().getMeantTablesList().stream()
-                .flatMap(meant -> Stream.concat(
-                        Stream.of(meant.getId()),
-                        catalog.table(meant.getName()).stream().map(Catalog.Table::id)))
+        List<OperationResponse> ofTables = Stream.concat(
+                        change.getBlock().getErasedIdsList().stream(),
+                        change.getBlock().getStepsList().stream()
+                                .map(step -> step.hasRename() ? step.getRename().getNewName() : step.getTruncateTable())
+                                .flatMap(name -> catalog.table(name).stream())
+                                .map(Catalog.Table::id))
                 .map(tableId -> awaitTablets(requestId, change, tableId))
                 .toList();
         return ofTables.stream()

@@ -1,6 +1,6 @@
 package io.minitable.control.leader;
 
-import io.minitable.control.state.BlockChanges;
+import java.util.stream.Stream;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.KeyRange;
@@ -91,8 +91,11 @@ final class Fences {
             long requestId, CatalogChange change, LongFunction<CompletableFuture<Operation>> propose) {
         long waiterId = waiterOf(requestId, change);
         review();
-        List<Fence> needed = BlockChanges.stepsOf(change).stream()
-                .flatMap(step -> term.state().catalog().table(erasedTable(step)).stream())
+        Catalog catalog = term.state().catalog();
+        Stream<Catalog.Table> erased = change.hasBlock()
+                ? change.getBlock().getErasedIdsList().stream().flatMap(id -> catalog.table(id).stream())
+                : catalog.table(erasedTable(change)).stream();
+        List<Fence> needed = erased
                 .flatMap(listed ->
                         term.directory().table(listed.id()).filter(placed -> mayBeInUse(listed, placed)).stream())
                 .map(table -> standing.computeIfAbsent(

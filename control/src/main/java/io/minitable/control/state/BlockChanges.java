@@ -1,11 +1,12 @@
 package io.minitable.control.state;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DecidedCommit;
-import io.minitable.protocol.MeantTable;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,15 @@ import java.util.Optional;
  * <p>A change that is refused leaves the state as it was, but the changes before it would stay. So the steps are first tried on a copy.
  */
 public final class BlockChanges {
+    /** Any other change needs more of the leader than a fence. */
+    private static final Set<CatalogChange.ChangeCase> STEPS = EnumSet.of(
+            CatalogChange.ChangeCase.DROP_TABLE,
+            CatalogChange.ChangeCase.DROP_TABLE_AND_VIEWS,
+            CatalogChange.ChangeCase.TRUNCATE_TABLE,
+            CatalogChange.ChangeCase.RENAME,
+            CatalogChange.ChangeCase.CREATE_VIEW,
+            CatalogChange.ChangeCase.DROP_VIEWS);
+
     private final CatalogStore store;
     private final TabletDirectory directory;
     private final DecidedCommits commits;
@@ -44,30 +54,28 @@ public final class BlockChanges {
     long apply(ControlCommand.ChangeCatalog command) {
         BlockChange block = command.getChange().getBlock();
         requireOpen(block, store.catalog());
-        requireFenceable(block);
         Optional<DecidedCommit> decided = block.hasCommit()
                 ? Optional.of(commits.checked(block.getCommit(), block.getDecision(), command.getProposedMicros()))
                 : Optional.empty();
-        TabletDirectory withoutTablets = new TabletDirectory(new ChangeRecorder());
-        withoutTablets.restore(
-                directory.tables().stream().map(TableTablets::header).toList());
-        takeSteps(command, store.trialCopy(), withoutTablets);
+        trySteps(command);
         takeSteps(command, store, directory);
         decided.ifPresent(commits::add);
         return command.getProposedMicros();
     }
 
-    /** The leader has fenced the tables that had the erased names before the block, so those names must still mean them at their steps. */
-    private static void requireFenceable(BlockChange block) {
-        List<String> meantNames =
-                block.getMeantTablesList().stream().map(MeantTable::getName).toList();
-        boolean hasRenamed = false;
-        for (CatalogChange step : block.getStepsList()) {
-            hasRenamed |= step.hasRename();
-            String erased = step.hasDropTable() ? step.getDropTable() : step.getTruncateTable();
-            if (!step.hasRename() && (hasRenamed || !meantNames.contains(erased))) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                        "a block can only drop and truncate tables that it has seen, and then rename tables");
+    /** Fails as the steps would, or if they would erase a table that the leader has not fenced. */
+    private void trySteps(ControlCommand.ChangeCatalog command) {
+        CatalogStore trial = store.trialCopy();
+        TabletDirectory withoutTablets = new TabletDirectory(new ChangeRecorder());
+        withoutTablets.restore(
+                directory.tables().stream().map(TableTablets::header).toList());
+        takeSteps(command, trial, withoutTablets);
+        Set<Long> fenced = Set.copyOf(command.getChange().getBlock().getErasedIdsList());
+        for (Catalog.Table table : store.catalog().tables()) {
+            if (trial.catalog().table(table.id()).isEmpty() && !fenced.contains(table.id())) {
+                throw SqlState.SERIALIZATION_FAILURE.error(
+                        "\"" + table.name() + "\" is not the table that the block has dropped or truncated",
+                        "Run the transaction again.");
             }
         }
     }
@@ -75,6 +83,9 @@ public final class BlockChanges {
     private static void takeSteps(ControlCommand.ChangeCatalog block, CatalogStore store, TabletDirectory directory) {
         var changes = new CatalogChanges(store, directory);
         for (CatalogChange step : block.getChange().getBlock().getStepsList()) {
+            if (!STEPS.contains(step.getChangeCase())) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error("a block cannot make the change " + step.getChangeCase());
+            }
             CatalogChange.Builder issued = step.toBuilder();
             if (block.getChange().hasIssuer()) {
                 issued.setIssuer(block.getChange().getIssuer());

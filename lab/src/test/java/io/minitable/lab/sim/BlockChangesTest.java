@@ -293,7 +293,7 @@ class BlockChangesTest {
     private BlockChange block() {
         scene.world.await(control.meaning(report).createLike("report", NEW_REPORT));
         scene.world.await(scene.workload.beginTable(NEW_MADE, 2, 1));
-        BlockChange.Builder change = BlockChange.newBuilder().addMeantTables(ControlClient.meant(report));
+        BlockChange.Builder change = BlockChange.newBuilder().addMeantTables(ControlClient.meant(report)).addErasedIds(report.id());
         change.addStepsBuilder()
                 .setTruncateTable("report")
                 .setSuccessorId(catalog().requireTable(NEW_REPORT).id());

@@ -1,5 +1,6 @@
 package io.minitable.rpc.cluster;
 
+import java.util.ArrayList;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
 import java.util.ArrayDeque;
@@ -70,6 +71,28 @@ public final class Views {
             readersOf(next.removeFirst()).stream().filter(found::add).forEach(next::add);
         }
         return found;
+    }
+
+    /** All the views but those of these names, and those over any of them. */
+    public List<ViewDescriptor> without(Collection<String> names) {
+        Set<String> dropped = withReaders(names);
+        return byName.values().stream()
+                .filter(view -> !dropped.contains(view.getName()))
+                .toList();
+    }
+
+    /** All the views once a table or a view has been renamed. Those over it follow it. */
+    public List<ViewDescriptor> afterRename(String name, String newName) {
+        List<ViewDescriptor> renamed = new ArrayList<>();
+        for (ViewDescriptor view : byName.values()) {
+            ViewDescriptor.Builder next =
+                    view.toBuilder().setName(view.getName().equals(name) ? newName : view.getName());
+            next.getSourcesBuilderList().stream()
+                    .filter(source -> source.getName().equals(name))
+                    .forEach(source -> source.setName(newName));
+            renamed.add(next.build());
+        }
+        return renamed;
     }
 
     /** Refuses to drop something, such as {@code table docs}, that these views read. */
