@@ -65,11 +65,8 @@ public final class BlockChanges {
 
     /** Fails as the steps would, or if they would erase a table that the leader has not fenced. */
     private void trySteps(ControlCommand.ChangeCatalog command) {
-        CatalogStore trial = store.trialCopy();
-        TabletDirectory withoutTablets = new TabletDirectory(new ChangeRecorder());
-        withoutTablets.restore(
-                directory.tables().stream().map(TableTablets::header).toList());
-        takeSteps(command, trial, withoutTablets);
+        CatalogStore trial = CatalogStore.forTrial(store.catalog(), store.peekNextId());
+        takeSteps(command, trial, withoutTablets(store.catalog()));
         Set<Long> fenced = Set.copyOf(command.getChange().getBlock().getErasedIdsList());
         for (Catalog.Table table : store.catalog().tables()) {
             if (trial.catalog().table(table.id()).isEmpty() && !fenced.contains(table.id())) {
@@ -78,6 +75,19 @@ public final class BlockChanges {
                         "Run the transaction again.");
             }
         }
+    }
+
+    /** Fails as the step would in this catalog, for an admin. So a block's statement can fail at once, and not only at its commit. */
+    public static void check(CatalogChange step, Catalog catalog) {
+        CatalogStore trial = CatalogStore.forTrial(catalog, catalog.state().getNextId());
+        long _ = new CatalogChanges(trial, withoutTablets(catalog))
+                .apply(ControlCommand.ChangeCatalog.newBuilder().setChange(step).build());
+    }
+
+    private static TabletDirectory withoutTablets(Catalog catalog) {
+        var directory = new TabletDirectory(new ChangeRecorder());
+        catalog.tables().forEach(table -> directory.add(table.id(), table.name(), 0));
+        return directory;
     }
 
     private static void takeSteps(ControlCommand.ChangeCatalog block, CatalogStore store, TabletDirectory directory) {

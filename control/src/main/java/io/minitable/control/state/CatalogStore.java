@@ -49,12 +49,11 @@ final class CatalogStore implements CatalogEditor {
     }
 
     /** One on which changes can be tried, and then dropped. */
-    CatalogStore trialCopy() {
-        var copy = new CatalogStore(new ChangeRecorder());
-        copy.catalog = catalog;
-        copy.nextId = nextId;
-        copy.beginCommand(rules, 0);
-        return copy;
+    static CatalogStore forTrial(Catalog catalog, long nextId) {
+        var trial = new CatalogStore(new ChangeRecorder());
+        trial.catalog = catalog;
+        trial.nextId = nextId;
+        return trial;
     }
 
     /** The command's first id, and its first version, come after a gap of this size. */

@@ -138,23 +138,11 @@ final class ViewChanges {
 
     /** Drops those of the names that are views, and every view over any of them. */
     void dropWithReaders(Collection<String> names) {
-        Set<String> dropped = views().withReaders(names);
-        store.setViews(views().all().stream()
-                .filter(view -> !dropped.contains(view.getName()))
-                .toList());
+        store.setViews(views().without(names).all());
     }
 
     /** Renames the view, if it is one, and has the views over the table or view follow it. */
     void rename(String name, String newName) {
-        List<ViewDescriptor> renamed = new ArrayList<>();
-        for (ViewDescriptor view : views().all()) {
-            ViewDescriptor.Builder next =
-                    view.toBuilder().setName(view.getName().equals(name) ? newName : view.getName());
-            next.getSourcesBuilderList().stream()
-                    .filter(source -> source.getName().equals(name))
-                    .forEach(source -> source.setName(newName));
-            renamed.add(next.build());
-        }
-        store.setViews(renamed);
+        store.setViews(views().afterRename(name, newName).all());
     }
 }

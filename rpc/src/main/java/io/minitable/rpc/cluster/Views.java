@@ -73,16 +73,23 @@ public final class Views {
         return found;
     }
 
+    /** These and another, which replaces any of its name. */
+    public Views with(ViewDescriptor view) {
+        List<ViewDescriptor> all = new ArrayList<>(byName.values());
+        all.add(view);
+        return new Views(all);
+    }
+
     /** All the views but those of these names, and those over any of them. */
-    public List<ViewDescriptor> without(Collection<String> names) {
+    public Views without(Collection<String> names) {
         Set<String> dropped = withReaders(names);
-        return byName.values().stream()
+        return new Views(byName.values().stream()
                 .filter(view -> !dropped.contains(view.getName()))
-                .toList();
+                .toList());
     }
 
     /** All the views once a table or a view has been renamed. Those over it follow it. */
-    public List<ViewDescriptor> afterRename(String name, String newName) {
+    public Views afterRename(String name, String newName) {
         List<ViewDescriptor> renamed = new ArrayList<>();
         for (ViewDescriptor view : byName.values()) {
             ViewDescriptor.Builder next =
@@ -92,7 +99,7 @@ public final class Views {
                     .forEach(source -> source.setName(newName));
             renamed.add(next.build());
         }
-        return renamed;
+        return new Views(renamed);
     }
 
     /** Refuses to drop something, such as {@code table docs}, that these views read. */
