@@ -1,12 +1,12 @@
 package io.minitable.control.leader;
 
-import java.util.stream.Stream;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.FenceIds;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.InspectReplicaRequest;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,11 @@ final class Fences {
 
     /** What the requests for the change wait under. A block prepares and decides its commit with two of them. */
     static long waiterOf(long requestId, CatalogChange change) {
-        return change.getBlock().hasCommit() ? change.getBlock().getCommit().getHigh() : requestId;
+        return change.getBlock().hasCommit() ? waiterOf(change.getBlock().getCommit()) : requestId;
+    }
+
+    private static long waiterOf(CommitId commit) {
+        return commit.getHigh() ^ commit.getLow();
     }
 
     /**
@@ -95,8 +100,7 @@ final class Fences {
         Stream<Catalog.Table> erased = change.hasBlock()
                 ? change.getBlock().getErasedIdsList().stream().flatMap(id -> catalog.table(id).stream())
                 : catalog.table(erasedTable(change)).stream();
-        List<Fence> needed = erased
-                .flatMap(listed ->
+        List<Fence> needed = erased.flatMap(listed ->
                         term.directory().table(listed.id()).filter(placed -> mayBeInUse(listed, placed)).stream())
                 .map(table -> standing.computeIfAbsent(
                         new Purpose(table.id(), change.hasBlock()), purpose -> new Fence(purpose, table)))
@@ -179,7 +183,7 @@ final class Fences {
     private boolean isDecided(long waiterId) {
         return term.state().resultOf(waiterId).isPresent()
                 || term.state().catalog().state().getCommitsList().stream()
-                        .anyMatch(decided -> decided.getId().getHigh() == waiterId);
+                        .anyMatch(decided -> waiterOf(decided.getId()) == waiterId);
     }
 
     void close() {

@@ -1,15 +1,15 @@
 package io.minitable.control.state;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DecidedCommit;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Makes all the changes of a transaction block to the catalog, or none, and decides the commit of its rows with them. For example, a block that

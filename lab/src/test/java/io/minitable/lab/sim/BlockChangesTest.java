@@ -159,9 +159,8 @@ class BlockChangesTest {
     void theOldTableIsReadAndWrittenWhileTheRowsAreStaged() {
         CompletableFuture<Long> commit = commitUntil(Step.STAGE);
 
-        long written = scene.world
-                .await(reader.table(report).put(List.of(5L, 1L)))
-                .commitTimestamp();
+        long written =
+                scene.world.await(reader.table(report).put(List.of(5L, 1L))).commitTimestamp();
         assertThat(values("report")).containsOnly(1L);
         scene.network.release();
 
@@ -278,8 +277,7 @@ class BlockChangesTest {
         gateway.revive();
         scene.workload.awaitFresh("report");
         scene.workload.awaitFresh("ledger");
-        scene.runUntil(() ->
-                scene.cluster.operator().agent().catalog().state().getCommitsCount() == 0);
+        scene.runUntil(() -> scene.cluster.operator().agent().catalog().state().getCommitsCount() == 0);
         return isCommitted;
     }
 
@@ -293,7 +291,9 @@ class BlockChangesTest {
     private BlockChange block() {
         scene.world.await(control.meaning(report).createLike("report", NEW_REPORT));
         scene.world.await(scene.workload.beginTable(NEW_MADE, 2, 1));
-        BlockChange.Builder change = BlockChange.newBuilder().addMeantTables(ControlClient.meant(report)).addErasedIds(report.id());
+        BlockChange.Builder change = BlockChange.newBuilder()
+                .addMeantTables(ControlClient.meant(report))
+                .addErasedIds(report.id());
         change.addStepsBuilder()
                 .setTruncateTable("report")
                 .setSuccessorId(catalog().requireTable(NEW_REPORT).id());
@@ -343,7 +343,8 @@ class BlockChangesTest {
                 .setStep(step)
                 .build();
         return CompletableFuture.allOf(scene.cluster.nodes(NodeRole.TABLET).stream()
-                .map(node -> gateway.process().rpc().call(node.name(), TabletMethods.PIN, request, Duration.ofSeconds(1)))
+                .map(node ->
+                        gateway.process().rpc().call(node.name(), TabletMethods.PIN, request, Duration.ofSeconds(1)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -1,9 +1,9 @@
 package io.minitable.rpc.cluster;
 
-import java.util.ArrayList;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
