@@ -123,6 +123,12 @@ final class SalvageCommand implements Callable<Integer> {
                 flaws.add("the later writes of " + replayed.doubts(keys) + " keys depend on damaged rows, and "
                         + (all ? "may have come out otherwise" : "are printed only with --all"));
             }
+            long heldKeys = ends.stream().mapToLong(End::heldKeys).sum();
+            if (heldKeys > 0) {
+                flaws.add(
+                        heldKeys
+                                + " keys were held for commits whose outcomes are not here, and are printed as they were before");
+            }
             if (replayed.isStateDamaged() || ends.stream().anyMatch(end -> end.log() == Log.HAS_A_GAP)) {
                 flaws.add("the latest writes cannot be applied, so rows may be missing, outdated or deleted");
             }

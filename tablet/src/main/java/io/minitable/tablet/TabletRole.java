@@ -36,6 +36,7 @@ import io.minitable.tablet.server.CommittedTablets;
 import io.minitable.tablet.server.DefaultEngine;
 import io.minitable.tablet.server.FenceLifter;
 import io.minitable.tablet.server.Loads;
+import io.minitable.tablet.server.PartGauges;
 import io.minitable.tablet.server.PinService;
 import io.minitable.tablet.server.ReadService;
 import io.minitable.tablet.server.Reporter;
@@ -153,8 +154,7 @@ public final class TabletRole implements Role {
 
     private void serve(Cluster cluster, TabletSettings settings, DefaultEngine engine, Filters filters) {
         Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
-        new WriteService(environment, cluster, replicas, loads, engine, this::isDiskFull, settings.pendingWriteBytes())
-                .serve();
+        new WriteService(environment, cluster, replicas, loads, engine, this::isDiskFull, settings).serve();
         new ReadService(environment, cluster, replicas).serve();
         var sweeper = new Sweeper(environment);
         new DeleteService(environment, cluster, replicas, sweeper, filters).serve();
@@ -174,6 +174,7 @@ public final class TabletRole implements Role {
         keeper.watch(() -> replicas.rebuildAll(host), host::flush);
         loads.start();
 
+        ticker.afterTick(new PartGauges(environment.meters(), replicas)::tick);
         ticker.afterTick(this::checkHealth);
         ticker.start();
     }

@@ -5,6 +5,7 @@ import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.Parting;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,11 +49,15 @@ record Survivors(Term term, List<Found> found) {
             return 0;
         }
         LongStream forks = found.stream()
-                .flatMap(other -> survivor.partingsFrom(other).stream())
+                .flatMap(other -> other.partingsFrom(survivor).stream())
                 .filter(Parting::isFork)
-                .flatMapToLong(parting -> parting.time().stream());
+                .flatMapToLong(parting -> parting.completeUntil().stream());
         return LongStream.concat(forks, witnessed(survivor).stream().mapToLong(LostWrites::getFrom))
-                .reduce(survivor.replica().getUnchangedSince(), Math::min);
+                .reduce(
+                        Lineages.beforeHolds(
+                                survivor.replica().getUnchangedSince(),
+                                survivor.replica().getHeldFrom()),
+                        Math::min);
     }
 
     /** Once old copies have led, the witness follows them, and only its list remembers where they parted. */

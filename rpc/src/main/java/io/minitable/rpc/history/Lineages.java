@@ -56,12 +56,18 @@ public final class Lineages {
 
     /** The same, some time after the last entry. */
     public static List<Branch> branch(List<Branch> branches, long id, long from, long idleMicros) {
+        return branch(
+                branches,
+                Branch.newBuilder()
+                        .setId(id)
+                        .setFrom(from)
+                        .setIdleMicros(idleMicros)
+                        .build());
+    }
+
+    public static List<Branch> branch(List<Branch> branches, Branch next) {
         List<Branch> all = new ArrayList<>(branches.isEmpty() ? ORIGIN : branches);
-        all.add(Branch.newBuilder()
-                .setId(id)
-                .setFrom(from)
-                .setIdleMicros(idleMicros)
-                .build());
+        all.add(next);
         return latest(all, MAX_BRANCHES);
     }
 
@@ -143,6 +149,28 @@ public final class Lineages {
 
     private static long entryBefore(Branch branch) {
         return branch.getFrom() - branch.getIdleMicros();
+    }
+
+    /**
+     * A time up to which the present lineage has every write of the lost one. It is before their fork if a commit's part was held then:
+     * the lost history may have put that into place at an earlier timestamp, and the present one may never learn its outcome.
+     */
+    static long completeUntil(Lineage lost, Lineage present) {
+        long fork = fork(lost, present);
+        List<Branch> way = present.getBranchesList();
+        for (int next = way.size(); next > 0; next--) {
+            if (lost.getBranchesList().contains(way.get(next - 1))) {
+                return next == way.size()
+                        ? fork
+                        : beforeHolds(fork, way.get(next).getHeldFrom());
+            }
+        }
+        return fork;
+    }
+
+    /** The time, or an earlier one that is below the holds. {@code heldFrom} is as in a {@link Branch}. */
+    public static long beforeHolds(long time, long heldFrom) {
+        return heldFrom == 0 ? time : Math.min(time, heldFrom - 1);
     }
 
     /** Where two lineages parted. If they list no branch in common, it is the likeliest time. */

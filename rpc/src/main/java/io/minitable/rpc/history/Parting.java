@@ -11,9 +11,15 @@ import java.util.OptionalLong;
  * How far two replicas have the same history of some keys.
  *
  * @param time that of the last entry that both have; empty if they list no branch in common
+ * @param completeUntil up to this time the second has every write of the first; empty if {@code time} is
  * @param isFork whether each has gone its own way since, so that neither is merely behind
  */
-public record Parting(KeyRange keys, OptionalLong time, boolean isFork) {
+public record Parting(KeyRange keys, OptionalLong time, OptionalLong completeUntil, boolean isFork) {
+    /** For keys of which nothing can be said. */
+    public static Parting unknown(KeyRange keys) {
+        return new Parting(keys, OptionalLong.empty(), OptionalLong.empty(), false);
+    }
+
     /** One for each stretch of the keys that both hold. */
     public static List<Parting> of(KeyRange keys, Lineage lineage, KeyRange otherKeys, Lineage other) {
         List<Parting> partings = new ArrayList<>();
@@ -27,10 +33,13 @@ public record Parting(KeyRange keys, OptionalLong time, boolean isFork) {
 
     private static Parting of(KeyRange keys, Lineage one, Lineage other) {
         if (one.getBranchesList().stream().noneMatch(other.getBranchesList()::contains)) {
-            return new Parting(keys, OptionalLong.empty(), false);
+            return unknown(keys);
         }
         long time = Lineages.fork(one, other);
         return new Parting(
-                keys, OptionalLong.of(time), time < Lineages.lastEntry(one) && time < Lineages.lastEntry(other));
+                keys,
+                OptionalLong.of(time),
+                OptionalLong.of(Lineages.completeUntil(one, other)),
+                time < Lineages.lastEntry(one) && time < Lineages.lastEntry(other));
     }
 }

@@ -189,7 +189,7 @@ public final class Witness {
     private static LostWrites loss(KeyRange keys, Lineage lost, Lineage present) {
         return LostWrites.newBuilder()
                 .setKeys(Messages.of(keys))
-                .setFrom(Lineages.fork(lost, present))
+                .setFrom(Lineages.completeUntil(lost, present))
                 .setTo(lost.getLast())
                 .build();
     }

@@ -163,7 +163,7 @@ public final class Abandonments {
         Shortfall shortfall = new Shortfall(replica.tablet(), request);
         if (request.hasSuccessor()
                 && (!request.hasHeldKeys()
-                        || shortfall.inheritedUntil() >= replica.tablet().unchangedSince())) {
+                        || shortfall.inheritedUntil() >= replica.tablet().promisedUntil())) {
             return succeed(replica, request);
         }
         AbandonReplicaRequest judged = request.toBuilder()

@@ -89,9 +89,9 @@ public final class Recollections implements RowGuard {
     /** The latest file of each tablet's rows that was begun so that another history can replace it. */
     private final Map<Long, Rescue> rescues = new HashMap<>();
 
-    private record Rescue(long unchangedSince, CompletableFuture<Void> filed) {}
+    private record Rescue(long promisedUntil, CompletableFuture<Void> filed) {}
 
-    private record Trial(long unchangedSince, CompletableFuture<Void> ended) {}
+    private record Trial(long promisedUntil, CompletableFuture<Void> ended) {}
 
     private static final class Destroyed {
         final Recollection recollection;
@@ -178,7 +178,7 @@ public final class Recollections implements RowGuard {
             trials.put(
                     replica.id(),
                     new Trial(
-                            replica.tablet().unchangedSince(),
+                            replica.tablet().promisedUntil(),
                             leaving.dropped.thenCompose(_ -> stopping ? new CompletableFuture<>() : Futures.done())));
         }
         return requireNonNull(trials.get(replica.id())).ended;
@@ -186,14 +186,14 @@ public final class Recollections implements RowGuard {
 
     private boolean isTried(Replica replica) {
         Trial trial = trials.get(replica.id());
-        return trial != null && trial.unchangedSince == replica.tablet().unchangedSince();
+        return trial != null && trial.promisedUntil == replica.tablet().promisedUntil();
     }
 
     private boolean isRescued(Replica replica) {
         Rescue rescue = rescues.get(replica.id());
         return rescue != null
                 && rescue.filed.isDone()
-                && rescue.unchangedSince == replica.tablet().unchangedSince();
+                && rescue.promisedUntil == replica.tablet().promisedUntil();
     }
 
     /** A store that is damaged is set aside whole. */
@@ -215,7 +215,7 @@ public final class Recollections implements RowGuard {
             return environment.loop().after(APPLYING_PAUSE);
         }
         TabletRecord record = replacement.getRecord();
-        long unchangedSince = replica.tablet().unchangedSince();
+        long promisedUntil = replica.tablet().promisedUntil();
         KeyRange keys = Messages.range(record.getKeys());
         List<Parting> unproven = Parting.of(
                         replica.range(),
@@ -223,7 +223,7 @@ public final class Recollections implements RowGuard {
                         keys,
                         Tablet.lineage(record, replacement.getProgress().getLast()))
                 .stream()
-                .filter(parting -> parting.time().orElse(Long.MIN_VALUE) < unchangedSince)
+                .filter(parting -> parting.time().orElse(Long.MIN_VALUE) < promisedUntil)
                 .toList();
         if (unproven.stream().anyMatch(Parting::isFork)) {
             return fileOnce(replica);
@@ -239,12 +239,12 @@ public final class Recollections implements RowGuard {
 
     /** Already complete if its rows need no more saving. Otherwise ask again once it is. */
     private CompletableFuture<Void> fileOnce(Replica replica) {
-        long unchangedSince = replica.tablet().unchangedSince();
+        long promisedUntil = replica.tablet().promisedUntil();
         if (!mayBeLastCopy(replica)) {
             return Futures.done();
         }
         Rescue earlier = rescues.get(replica.id());
-        if (earlier != null && earlier.unchangedSince == unchangedSince) {
+        if (earlier != null && earlier.promisedUntil == promisedUntil) {
             return earlier.filed;
         }
         FrozenTablet rows = replica.tablet().freeze();
@@ -255,7 +255,7 @@ public final class Recollections implements RowGuard {
                     keeper.warn("Setting aside the rows of tablet " + replica.id(), failure);
                     return environment.loop().after(PATIENCE).thenRun(() -> rescues.remove(replica.id()));
                 });
-        rescues.put(replica.id(), new Rescue(unchangedSince, filed));
+        rescues.put(replica.id(), new Rescue(promisedUntil, filed));
         return filed;
     }
 
@@ -456,7 +456,7 @@ public final class Recollections implements RowGuard {
                         .map(way -> WitnessedKeys.newBuilder()
                                 .setKeys(Messages.of(way.range()))
                                 .setLineage(Lineages.withoutUnwritten(
-                                        way.value(), replica.tablet().unchangedSince()))
+                                        way.value(), replica.tablet().promisedUntil()))
                                 .build())
                         .toList())
                 .setNote("%s had seen a later history in tablet %d"

@@ -29,6 +29,7 @@ import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.pin.Pins;
 import io.minitable.tablet.state.Absorption;
 import io.minitable.tablet.state.ChangeLog;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.state.Tablet;
@@ -164,11 +165,14 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return replica != null && replica.isServing() ? replica : null;
     }
 
-    /** About the memory that the locked keys of all replicas take. */
-    public long lockBytes() {
-        return byId.values().stream()
-                .mapToLong(replica -> replica.tablet().parts().heapBytes())
-                .sum();
+    /** The parts of commits that all replicas have. */
+    public Stream<CommitPart> parts() {
+        return byId.values().stream().flatMap(replica -> replica.tablet().parts().all().stream());
+    }
+
+    /** Whether the disk would still have its reserve once all staged rows are in place, and before the staged ones have freed theirs. */
+    public boolean hasRoomToDrain() {
+        return keeper.hasRoomFor(parts().mapToLong(CommitPart::bytes).sum());
     }
 
     public NodeTime time() {

@@ -9,7 +9,6 @@ import io.minitable.rpc.history.Parting;
 import io.minitable.tablet.state.Tablet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** What the table lacks of a replica that was given up, by the lineages that its keys have now. */
 record Shortfall(Tablet tablet, AbandonReplicaRequest request) {
@@ -22,10 +21,12 @@ record Shortfall(Tablet tablet, AbandonReplicaRequest request) {
                 .mapToLong(parting -> parting.time().orElse(0))
                 .min()
                 .orElse(0);
-        if (parted >= tablet.unchangedSince()) {
+        if (parted >= tablet.promisedUntil()) {
             return parted;
         }
-        long until = Math.min(parted, request.getInheritedUntil());
+        long until = partings().stream()
+                .mapToLong(parting -> parting.completeUntil().orElse(0))
+                .reduce(Math.min(parted, request.getInheritedUntil()), Math::min);
         // Restored rows keep their old timestamps, whenever they came.
         return tablet.record().getWritten() && tablet.record().getWrittenSince() <= until ? until : 0;
     }
@@ -36,13 +37,13 @@ record Shortfall(Tablet tablet, AbandonReplicaRequest request) {
         for (Parting parting : partings()) {
             long from = parting.time().orElse(request.getInheritedUntil());
             if ((hasRows || tablet.record().getWritten())
-                    && from < tablet.unchangedSince()
+                    && from < tablet.promisedUntil()
                     && (parting.time().isPresent() || from != 0)) {
                 losses.add(LostWrites.newBuilder()
                         .setTableId(tablet.tableId())
                         .setKeys(Messages.of(parting.keys()))
-                        .setFrom(from)
-                        .setTo(tablet.unchangedSince())
+                        .setFrom(parting.completeUntil().orElse(from))
+                        .setTo(tablet.promisedUntil())
                         .addNotes(note)
                         .build());
             }
@@ -57,8 +58,7 @@ record Shortfall(Tablet tablet, AbandonReplicaRequest request) {
             if (present.hasLineage()) {
                 partings.addAll(Parting.of(tablet.range(), tablet.lineage(), keys, present.getLineage()));
             } else {
-                keys.intersection(tablet.range())
-                        .ifPresent(unknown -> partings.add(new Parting(unknown, OptionalLong.empty(), false)));
+                keys.intersection(tablet.range()).ifPresent(unknown -> partings.add(Parting.unknown(unknown)));
             }
         }
         return partings;

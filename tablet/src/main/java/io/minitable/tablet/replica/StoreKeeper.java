@@ -282,6 +282,10 @@ public final class StoreKeeper {
         return health.freeBytes() < settings.reservedDiskBytes() || janitor.cannotCatchUp();
     }
 
+    boolean hasRoomFor(long bytes) {
+        return health.freeBytes() - bytes >= settings.reservedDiskBytes();
+    }
+
     /** Completes once everything written so far is durable, however long the disk stays full. */
     public CompletableFuture<Void> flush() {
         flushedLately = true;

@@ -14,6 +14,7 @@ public record TabletSettings(
         Duration shortestTick,
         Duration proposalInterval,
         long pendingWriteBytes,
+        long lockBytes,
         long mergeBytes,
         Duration scrubInterval,
         StoreOptions store) {
@@ -28,6 +29,7 @@ public record TabletSettings(
                 settings.duration("tablet.shortest_tick", Duration.ofMillis(10)),
                 settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
+                settings.bytes("tablet.lock_bytes", Runtime.getRuntime().maxMemory() / 4),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(

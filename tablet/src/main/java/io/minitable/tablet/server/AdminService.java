@@ -263,6 +263,7 @@ public final class AdminService {
                     .setLastTimestamp(replica.last())
                     .setLineage(replica.lineage())
                     .setUnchangedSince(replica.tablet().unchangedSince())
+                    .setHeldFrom(replica.tablet().parts().heldFrom())
                     .setAlteredVersion(replica.tablet().record().getColumns().getAlteredVersion())
                     .setWritten(replica.tablet().record().getWritten());
         }

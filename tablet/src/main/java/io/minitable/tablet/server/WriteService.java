@@ -23,10 +23,9 @@ import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
-import io.minitable.tablet.state.CommitPart;
+import io.minitable.tablet.replica.TabletSettings;
 import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.Overrun;
-import io.minitable.tablet.state.Parts;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,10 +43,6 @@ public final class WriteService {
     public static final int MAX_REQUEST_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - (1 << 20);
 
     private static final long REQUEST_OVERHEAD_BYTES = 1024;
-    private static final int MAX_PARTS = 2048;
-
-    /** A part of up to so many keys is not refused for the memory that larger ones take. */
-    private static final int UNCOUNTED_KEYS = 4096;
 
     private final Environment environment;
     private final Cluster cluster;
@@ -57,7 +52,7 @@ public final class WriteService {
     private final DefaultEngine engine;
     private final BooleanSupplier diskFull;
     private final long maxPendingBytes;
-    private final long maxLockBytes;
+    private final StageAdmission stages;
     private final AtomicLong pendingBytes = new AtomicLong();
     private final RepeatedAttempts repeats;
     private final Counter mutations;
@@ -69,7 +64,7 @@ public final class WriteService {
             Loads loads,
             DefaultEngine engine,
             BooleanSupplier diskFull,
-            long maxPendingBytes) {
+            TabletSettings settings) {
         this.environment = environment;
         this.cluster = cluster;
         this.clock = cluster.clock();
@@ -78,10 +73,8 @@ public final class WriteService {
         this.repeats = new RepeatedAttempts(environment::entropy, replicas::rewinds);
         this.engine = engine;
         this.diskFull = diskFull;
-        this.maxPendingBytes = maxPendingBytes;
-        this.maxLockBytes = environment
-                .settings()
-                .bytes("tablet.lock_bytes", Runtime.getRuntime().maxMemory() / 4);
+        this.maxPendingBytes = settings.pendingWriteBytes();
+        this.stages = new StageAdmission(environment.self().getName(), cluster, replicas, settings.lockBytes());
         this.mutations = Counter.builder("minitable.tablet.mutations")
                 .description("Mutations that this node answered as a leader")
                 .register(environment.meters());
@@ -109,13 +102,14 @@ public final class WriteService {
             return CompletableFuture.completedFuture(redirect(request));
         }
         MinitableException refusal = replica.tablet().refusalOfWrites();
+        if (refusal == null && request.hasStage()) {
+            refusal = stages.refusalOf(request.getStage(), replica);
+        }
         if (refusal != null) {
             // Its replicas may be destroyed at any moment, which would leave an entry in doubt.
             throw counted(refusal);
         }
-        if (request.hasStage()) {
-            requireRoomForLocks(request, replica);
-        } else if (request.getFirstSentTimestamp() == 0) {
+        if (!request.hasStage() && request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
         Catalog catalog = cluster.catalog();
@@ -123,7 +117,7 @@ public final class WriteService {
         TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
         WriteRequest unmarked =
                 Screening.forForgottenColumns(request, mark -> TableColumns.refuse(mark, tablet, catalog));
-        if (diskFull.getAsBoolean()) {
+        if (diskFull.getAsBoolean() || (request.hasStage() && stages.lacksRoomToDrain(request.getStage(), replica))) {
             return propose(request, Screening.forFullDisk(unmarked), replica);
         }
         WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog);
@@ -151,23 +145,6 @@ public final class WriteService {
             pendingBytes.addAndGet(-bytes);
             return submit(request, computed);
         });
-    }
-
-    /** Each part makes every write look at its keys, and the keys of all are in memory. */
-    private void requireRoomForLocks(WriteRequest request, Replica replica) {
-        Parts parts = replica.tablet().parts();
-        CommitPart part = parts.get(request.getStage().getCommit());
-        if (!Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
-                || (part == null && parts.all().size() >= MAX_PARTS)) {
-            throw counted(SqlState.OVERLOADED.error(
-                    "tablet " + replica.id() + " cannot take another commit just now",
-                    "Nothing was written. Try again."));
-        }
-        if (part != null && part.size() > UNCOUNTED_KEYS && replicas.lockBytes() > maxLockBytes) {
-            throw counted(SqlState.LIMIT_EXCEEDED.error(
-                    "tablet server " + environment.self().getName() + " has no memory to lock more rows",
-                    "Nothing was written. Commit fewer rows at a time, or raise tablet.lock_bytes."));
-        }
     }
 
     private long takeRoom(WriteRequest request, WriteRequest held) {

@@ -35,6 +35,9 @@ public final class AdvancedCopy {
 
     /** The span's first rows, up to the first that cannot be read. */
     public DamagedRowsResponse read(Span span) {
+        if (StagedRows.isStaged(span.start())) {
+            return DamagedTablet.read(replayed.changedRows(), span);
+        }
         for (Span rest = span; ; ) {
             DamagedRowsResponse stored = DamagedTablet.read(store, rest);
             if (!stored.getComplete() && stored.getChunk().getKeysCount() == 0) {
@@ -93,12 +96,17 @@ public final class AdvancedCopy {
                     || tablet.range().overlaps(keys);
         }
 
+        @Override
+        public long maxHeldBytes() {
+            return MAX_HELD_BYTES;
+        }
+
         /** A kept log may have a deposed leader's entries, which leave another branch or time. */
         @Override
-        public boolean endsAt(Tablet tablet, long heldBytes) {
+        public boolean endsAt(Tablet tablet) {
             if (tablet.id() != later.getRecord().getTabletId()
                     || tablet.appliedIndex() < later.getProgress().getAppliedIndex()) {
-                return heldBytes > MAX_HELD_BYTES;
+                return false;
             }
             reached = tablet.appliedIndex() == later.getProgress().getAppliedIndex()
                     && tablet.range().equals(keys)

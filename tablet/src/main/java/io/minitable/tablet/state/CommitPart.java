@@ -129,7 +129,7 @@ public final class CommitPart {
     }
 
     /** About the memory that its keys take. */
-    long heapBytes() {
+    public long heapBytes() {
         return captured.heapBytes() + others.heapBytes();
     }
 

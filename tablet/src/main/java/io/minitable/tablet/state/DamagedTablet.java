@@ -65,12 +65,11 @@ public record DamagedTablet(StoreReader store, TabletSnapshotHeader header) {
         TabletRecord record = header.getRecord();
         List<Span> spans = new ArrayList<>(StoredTablets.stateSpans(record));
         spans.addAll(StoredTablets.rowSpans(record));
-        TabletSnapshotChunk commits =
-                read(StateKeys.commits(record.getTabletId())).getChunk();
-        if (commits.getKeysCount() == 0 || !StateKeys.isPart(commits.getKeys(0).toByteArray())) {
-            spans.removeLast();
+        try {
+            return StoredTablets.hasParts(store, record) ? spans : spans.subList(0, spans.size() - 1);
+        } catch (StoreException damage) {
+            return spans;
         }
-        return spans;
     }
 
     /** The span's first entries, up to the first that cannot be read. */

@@ -68,14 +68,18 @@ public final class Parts {
         return null;
     }
 
-    /** About the memory that their keys take. */
-    public long heapBytes() {
-        return byId.values().stream().mapToLong(CommitPart::heapBytes).sum();
-    }
-
     /** Whether one is held or committed, so that its rows may yet go into place. */
     public boolean hasPromises() {
         return byId.values().stream().anyMatch(part -> part.earliest() != Long.MAX_VALUE);
+    }
+
+    /** The lowest timestamp that their rows may get, or 0 if none has promised anything. */
+    public long heldFrom() {
+        return byId.values().stream()
+                .mapToLong(CommitPart::earliest)
+                .filter(earliest -> earliest != Long.MAX_VALUE)
+                .min()
+                .orElse(0);
     }
 
     /** What a tablet with these keys has of a commit at this time. */

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A table's tablets in a damaged store, taken to the ends of the logs that were kept with it. The entries are applied in memory, to
@@ -40,6 +41,8 @@ import java.util.function.Predicate;
  *
  * <p>A row that cannot be read is taken to be absent, which may give a write another outcome than it had. Its key is in
  * <em>doubt</em> until a write that depends on nothing doubtful has replaced it.
+ *
+ * <p>The staged rows of commits are all copied at the start, since an entry that drains them does not name them.
  */
 public final class ReplayedTablets {
     private final DamagedStore damaged;
@@ -47,6 +50,9 @@ public final class ReplayedTablets {
     private final Store memory = new MemoryStore();
     private final Set<Key> copied = new HashSet<>();
     private final Set<Key> doubtful = new HashSet<>();
+
+    /** Keys whose staged rows were made from rows in doubt. */
+    private final Set<Key> stagedInDoubt = new HashSet<>();
 
     /** Keys of which a merge has brought all the rows, so that those in the store no longer count. */
     private final KeyRangeMap<Boolean> absorbed = new KeyRangeMap<>();
@@ -67,8 +73,13 @@ public final class ReplayedTablets {
         }
 
         /** Asked between entries. Once it is true, no tablet goes on. */
-        default boolean endsAt(Tablet tablet, long heldBytes) {
+        default boolean endsAt(Tablet tablet) {
             return false;
+        }
+
+        /** The replay is given up once its entries and rows take more memory. */
+        default long maxHeldBytes() {
+            return Long.MAX_VALUE;
         }
     }
 
@@ -79,8 +90,12 @@ public final class ReplayedTablets {
         HAS_A_GAP
     }
 
-    /** A tablet after its last entry, which has this timestamp. */
-    public record End(long tabletId, KeyRange keys, long timestamp, Log log) {}
+    /**
+     * A tablet after its last entry, which has this timestamp.
+     *
+     * @param heldKeys how many keys it had held for commits whose outcomes it had not heard. They have their rows from before.
+     */
+    public record End(long tabletId, KeyRange keys, long timestamp, Log log, long heldKeys) {}
 
     private ReplayedTablets(DamagedStore damaged, long tableId, Goal goal) {
         this.goal = goal;
@@ -133,13 +148,31 @@ public final class ReplayedTablets {
             byte[] unfinished = memory.get(Space.STATE, StateKeys.unfinished(record.getTabletId()));
             if (record.getTableId() != tableId) {
                 StoredTablets.erase(memory, record);
-            } else if (unfinished != null) {
+                continue;
+            }
+            if (StoredTablets.hasParts(memory, record)) {
+                copyStaged(StoredTablets.stagedSpan(record));
+            }
+            if (unfinished != null) {
                 Formats.parse(UnfinishedWrites.parser(), unfinished)
                         .getWritesList()
                         .forEach(write -> copy(Key.from(write.getMutation().getKey())));
             }
         }
         return StoredTablets.load(memory);
+    }
+
+    private void copyStaged(Span span) {
+        try (StoreCursor staged = damaged.cursor(span)) {
+            for (; staged.valid() && heldBytes <= goal.maxHeldBytes(); staged.next()) {
+                heldBytes += staged.key().length + staged.value().length;
+                memory.write(batch -> batch.put(Space.ROWS, staged.key(), staged.value()));
+            }
+            wasEverUnsure |= staged.valid();
+        } catch (StoreException damage) {
+            isStateDamaged = true;
+            wasEverUnsure = true;
+        }
     }
 
     private void replay(Tablet tablet) {
@@ -170,11 +203,34 @@ public final class ReplayedTablets {
             }
         }
         ends.values().removeIf(other -> tablet.range().encloses(other.keys()));
-        ends.put(tablet.id(), new End(tablet.id(), tablet.range(), tablet.lastEntry(), log));
+        long heldKeys = partsThatAre(CommitPart.State.HELD, tablet)
+                .mapToLong(CommitPart::size)
+                .sum();
+        ends.put(tablet.id(), new End(tablet.id(), tablet.range(), tablet.lastEntry(), log, heldKeys));
+        partsThatAre(CommitPart.State.COMMITTED, tablet).toList().forEach(part -> drain(tablet, part));
+    }
+
+    private static Stream<CommitPart> partsThatAre(CommitPart.State state, Tablet tablet) {
+        return tablet.parts().all().stream().filter(part -> part.state() == state);
+    }
+
+    /** As the tablet's next entries would have. */
+    private void drain(Tablet tablet, CommitPart part) {
+        TabletCommand entry = TabletCommand.newBuilder()
+                .setFormatVersion(Formats.VERSION)
+                .setCommits(TabletCommand.Commits.newBuilder()
+                        .addDrains(part.id())
+                        .setDrainTo(part.commitTimestamp())
+                        .setDrainKeys(Integer.MAX_VALUE)
+                        .setDrainBytes((int) ChangeWriter.BATCH_BYTES))
+                .build();
+        while (tablet.parts().get(part.id()) != null) {
+            apply(tablet, tablet.appliedIndex() + 1, entry);
+        }
     }
 
     private boolean hasEnded(Tablet tablet) {
-        ended = ended || goal.endsAt(tablet, heldBytes);
+        ended = ended || goal.endsAt(tablet) || heldBytes > goal.maxHeldBytes();
         return ended;
     }
 
@@ -185,7 +241,15 @@ public final class ReplayedTablets {
         tablet.watch(changes::addAll);
         Tablet child =
                 tablet.apply(index, command, GroupMembers::getDefaultInstance).child();
-        changes.forEach(change -> doubtful.remove(change.key()));
+        for (Change change : changes) {
+            copied.add(change.key());
+            if (!command.hasCommits() || !stagedInDoubt.contains(change.key())) {
+                doubtful.remove(change.key());
+            }
+        }
+        stagedInDoubt.addAll(unsure);
+        stagedInDoubt.removeIf(
+                key -> tablet.range().contains(key) && tablet.parts().locking(key) == null);
         doubtful.addAll(unsure);
         wasEverUnsure |= !unsure.isEmpty();
         memory.write(batch -> batch.delete(ChangeLog.since(tableId, 0)));
@@ -222,6 +286,14 @@ public final class ReplayedTablets {
                 if (mayHaveStopped || (inDoubt && !Mutations.isBlind(mutation))) {
                     unsure.add(key);
                     mayHaveStopped = write.getOrder() == WriteRequest.Order.RISING_UNTIL_MISS;
+                }
+            }
+            if (write.getStage().getWhole()) {
+                List<Key> together = write.getMutationsList().stream()
+                        .map(mutation -> Key.from(mutation.getKey()))
+                        .toList();
+                if (together.stream().anyMatch(unsure::contains)) {
+                    unsure.addAll(together);
                 }
             }
         }
@@ -277,7 +349,7 @@ public final class ReplayedTablets {
         return List.copyOf(ends.values());
     }
 
-    /** Whether the tablets' records cannot be read, so that no log was applied. */
+    /** Whether the tablets' records or staged rows cannot be read, so that no log was applied, or not all of one. */
     public boolean isStateDamaged() {
         return isStateDamaged;
     }

@@ -135,6 +135,13 @@ public final class StoredTablets {
         return StagedRows.span(record.getTableId(), Messages.range(record.getKeys()));
     }
 
+    /** It blocks. */
+    static boolean hasParts(StoreReader store, TabletRecord record) {
+        try (StoreCursor commits = store.cursor(StateKeys.commits(record.getTabletId()))) {
+            return commits.valid() && StateKeys.isPart(commits.key());
+        }
+    }
+
     /** Its retry records, parts and outcomes. */
     static List<Span> stateSpans(TabletRecord record) {
         return List.of(StateKeys.clients(record.getTabletId()), StateKeys.commits(record.getTabletId()));

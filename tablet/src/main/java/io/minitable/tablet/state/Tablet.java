@@ -7,6 +7,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Branch;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
@@ -230,7 +231,7 @@ public final class Tablet {
         }
         era = Overrun.eraAfter(era, command, last, next);
         last = next;
-        lastWrite = changes.isEmpty() ? lastWrite : last;
+        lastWrite = !changes.isEmpty() || (parts.hasUnsaved() && parts.hasPromises()) ? last : lastWrite;
         boolean firstWritten = writes.isWritten() && !record.getWritten();
         if (firstWritten) {
             record = record.toBuilder().setWritten(true).setWrittenSince(last).build();
@@ -388,9 +389,13 @@ public final class Tablet {
         if (branchId == 0 || isOnBranch(branchId)) {
             return false;
         }
-        record = withLineage(
-                record,
-                MergedLineages.branch(range, lineage(), way -> Lineages.branch(way, branchId, last, idleMicros)));
+        Branch next = Branch.newBuilder()
+                .setId(branchId)
+                .setFrom(last)
+                .setIdleMicros(idleMicros)
+                .setHeldFrom(parts.heldFrom())
+                .build();
+        record = withLineage(record, MergedLineages.branch(range, lineage(), way -> Lineages.branch(way, next)));
         return true;
     }
 
@@ -580,6 +585,11 @@ public final class Tablet {
         return unchangedSince;
     }
 
+    /** No entry after this time has changed a row, or has held a part that is still here. A copy from then has lost nothing. */
+    public long promisedUntil() {
+        return parts.hasPromises() ? last : unchangedSince;
+    }
+
     public long lastEntry() {
         return last;
     }
@@ -614,7 +624,7 @@ public final class Tablet {
         return retries.bytes() + outcomes.bytes();
     }
 
-    /** The timestamp of the latest entry with writes that this object has applied, or 0. */
+    /** The timestamp of the latest entry with writes or holds that this object has applied, or 0. */
     public long lastWrite() {
         return lastWrite;
     }

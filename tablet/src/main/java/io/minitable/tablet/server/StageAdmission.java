@@ -1,0 +1,68 @@
+package io.minitable.tablet.server;
+
+import io.minitable.core.Gate;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.Stage;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.tablet.replica.Replica;
+import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.CommitPart;
+import io.minitable.tablet.state.Parts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what commits may stage on a server. Once a part is held nothing can be refused, so its memory and the room for its drain are
+ * checked while it grows. Only a large part is refused for those, so that one large commit does not fail the small ones beside it.
+ */
+final class StageAdmission {
+    /** A write looks for each of its keys in each part of its tablet. */
+    private static final int MAX_PARTS = 2048;
+
+    private static final int SMALL_KEYS = 4096;
+    private static final long SMALL_BYTES = 1 << 20;
+
+    private final String serverName;
+    private final Cluster cluster;
+    private final Replicas replicas;
+    private final long maxLockBytes;
+
+    StageAdmission(String serverName, Cluster cluster, Replicas replicas, long maxLockBytes) {
+        this.serverName = serverName;
+        this.cluster = cluster;
+        this.replicas = replicas;
+        this.maxLockBytes = maxLockBytes;
+    }
+
+    /** Null if the request may go on. */
+    @Nullable
+    MinitableException refusalOf(Stage stage, Replica leader) {
+        if (!Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())) {
+            return SqlState.OVERLOADED.error(
+                    "tablet server " + serverName + " has not heard that the cluster takes atomic commits",
+                    "Nothing was written. Check that most of the controllers are up, and try again.");
+        }
+        Parts parts = leader.tablet().parts();
+        if (parts.all().size() >= MAX_PARTS && parts.get(stage.getCommit()) == null) {
+            return SqlState.OVERLOADED.error(
+                    "tablet " + leader.id() + " has too many commits under way", "Nothing was written. Try again.");
+        }
+        if (isLarge(stage, leader)
+                && replicas.parts().mapToLong(CommitPart::heapBytes).sum() > maxLockBytes) {
+            return SqlState.LIMIT_EXCEEDED.error(
+                    "tablet server " + serverName + " has no memory to lock more rows",
+                    "Nothing was written. Commit fewer rows at a time, or raise tablet.lock_bytes.");
+        }
+        return null;
+    }
+
+    /** Whether the request is to be treated as on a full disk. */
+    boolean lacksRoomToDrain(Stage stage, Replica leader) {
+        return isLarge(stage, leader) && !replicas.hasRoomToDrain();
+    }
+
+    private static boolean isLarge(Stage stage, Replica leader) {
+        CommitPart part = leader.tablet().parts().get(stage.getCommit());
+        return part != null && (part.size() > SMALL_KEYS || part.bytes() > SMALL_BYTES);
+    }
+}
