@@ -143,10 +143,11 @@ final class Decision {
                 && Messages.range(answer.getKeys()).encloses(keys);
     }
 
+    /** A whole commit has no parts, so its home waits for no word of them. */
     private CompletableFuture<Void> reportAllTold() {
         CommitStep step =
                 parts.newStep().setAllTold(AllTold.getDefaultInstance()).build();
-        return home instanceof AtKey tablet
+        return home instanceof AtKey tablet && parts.hasLocks()
                 ? tablet.take(step, coordinator.timeout()).thenRun(() -> {})
                 : Futures.done();
     }

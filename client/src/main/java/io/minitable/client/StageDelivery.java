@@ -19,10 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,7 +198,7 @@ final class StageDelivery {
         Writer writer = coordinator.writer();
         WriteRequest.Builder message = WriteRequest.newBuilder()
                 .setTableId(request.table.id())
-                .setStage(stage)
+                .setStage(stage.toBuilder().setWaitsFor(waitsFor()))
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(Math.max(1, writer.latestTimestamp()))
                 .setFollowsCatalog(writer.servesSessions())
@@ -272,38 +269,34 @@ final class StageDelivery {
         }
     }
 
+    /** Parts that are held must not wait for long, whoever is older. */
+    private Stage.Rivals waitsFor() {
+        if (stage.hasHold()) {
+            return Stage.Rivals.DECIDED;
+        }
+        return parts.mayHaveOtherLocks() ? Stage.Rivals.YOUNGER : Stage.Rivals.ANY;
+    }
+
+    private boolean mayWaitFor(LockedKey lock) {
+        return lock.getDecided()
+                || waitsFor() == Stage.Rivals.ANY
+                || (waitsFor() == Stage.Rivals.YOUNGER && !isOlder(lock));
+    }
+
     private void meetLocks(Request request, List<LockedKey> locks) {
         for (LockedKey lock : locks) {
-            // Parts that are held must not wait for long, whoever is older.
-            if (!lock.getDecided() && parts.mayHaveOtherLocks() && (stage.hasHold() || isOlder(lock))) {
+            if (!mayWaitFor(lock)) {
                 done.completeExceptionally(
                         RestartCommitException.olderRival(writes.get(request.indexes.get(lock.getIndex()))));
                 return;
             }
         }
-        List<Integer> waiting = request.indexes;
-        if (!stage.hasHold()) {
-            // The other keys are taken meanwhile, or a request for many might never find them all free.
-            Set<Integer> locked = locks.stream().map(LockedKey::getIndex).collect(Collectors.toSet());
-            waiting = select(request, locked, true);
-            if (waiting.size() < request.indexes.size()) {
-                route(newRequest(request.table, select(request, locked, false), null));
-            }
-        }
         Backoff wait =
                 request.lockWait == null ? new Backoff(coordinator.loop(), coordinator.timeout()) : request.lockWait;
-        List<Integer> again = waiting;
-        if (!wait.retry(() -> route(newRequest(request.table, again, wait)), LONGEST_LOCK_PAUSE)) {
-            done.completeExceptionally(
-                    Refusals.lockedTooLong(write(again.getFirst()).key()));
+        if (!wait.retry(() -> route(newRequest(request.table, request.indexes, wait)), LONGEST_LOCK_PAUSE)) {
+            done.completeExceptionally(Refusals.lockedTooLong(
+                    write(request.indexes.get(locks.getFirst().getIndex())).key()));
         }
-    }
-
-    private static List<Integer> select(Request request, Set<Integer> positions, boolean isAmong) {
-        return IntStream.range(0, request.indexes.size())
-                .filter(position -> positions.contains(position) == isAmong)
-                .mapToObj(request.indexes::get)
-                .toList();
     }
 
     /** The attempts of one commit share the high half of their ids, so one waits for what is left of the last. */

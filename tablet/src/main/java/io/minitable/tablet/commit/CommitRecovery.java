@@ -13,6 +13,7 @@ import io.minitable.protocol.OutcomeRecord;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.tablet.replica.Replica;
@@ -97,14 +98,18 @@ public final class CommitRecovery {
         }
     }
 
-    /** A part with sampled rows leaves the last third of its lead for asking, so that it has its outcome before a frontier needs it. */
+    /**
+     * A part with sampled rows leaves the last third of its lead for asking, so that it has its outcome before a frontier needs it. It
+     * waits for a third whatever the clocks say, so that a coordinator which keeps doubling the lead gets through.
+     */
     private Duration patienceOf(CommitPart part) {
         long leadMicros = part.hold().getLeadMicros();
-        long nowMicros = cluster.clock().lowerBoundMicros();
-        if (!part.hasCapturedRows() || nowMicros == 0) {
+        ClusterClock.Bounds now = cluster.clock().bounds();
+        boolean clockRuns = now.lowerMicros() != 0 && now.lowerMicros() == now.reachedMicros();
+        if (!part.hasCapturedRows() || !clockRuns) {
             return PATIENCE.plus(leadMicros, ChronoUnit.MICROS);
         }
-        long micros = Math.clamp(part.heldAt() - leadMicros / 3 - nowMicros, 0, leadMicros);
+        long micros = Math.clamp(part.heldAt() - leadMicros / 3 - now.lowerMicros(), leadMicros / 3, leadMicros);
         return Duration.of(micros, ChronoUnit.MICROS);
     }
 

@@ -21,6 +21,7 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.sql.generated.GeneratedColumns;
+import io.minitable.tablet.commit.LockQueues;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.replica.TabletSettings;
@@ -55,6 +56,7 @@ public final class WriteService {
     private final StageAdmission stages;
     private final AtomicLong pendingBytes = new AtomicLong();
     private final RepeatedAttempts repeats;
+    private final LockQueues lockQueues;
     private final Counter mutations;
 
     public WriteService(
@@ -71,6 +73,7 @@ public final class WriteService {
         this.replicas = replicas;
         this.loads = loads;
         this.repeats = new RepeatedAttempts(environment::entropy, replicas::rewinds);
+        this.lockQueues = new LockQueues(environment.loop(), replicas);
         this.engine = engine;
         this.diskFull = diskFull;
         this.maxPendingBytes = settings.pendingWriteBytes();
@@ -91,8 +94,14 @@ public final class WriteService {
         validate(request);
         Duration delay = Overrun.delayFor(Overrun.carriedBy(request), clock);
         return delay.isZero()
-                ? submit(request, Map.of())
-                : environment.loop().after(delay).thenCompose(_ -> submit(request, Map.of()));
+                ? submitInTurn(request)
+                : environment.loop().after(delay).thenCompose(_ -> submitInTurn(request));
+    }
+
+    private CompletableFuture<WriteResponse> submitInTurn(WriteRequest request) {
+        return request.hasStage()
+                ? lockQueues.admit(request, () -> submit(request, Map.of()))
+                : submit(request, Map.of());
     }
 
     private CompletableFuture<WriteResponse> submit(
