@@ -1,0 +1,83 @@
+package io.minitable.gateway.write;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.minitable.core.Key;
+import java.util.List;
+import java.util.Map;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.protocol.Mutation;
+import java.util.NavigableMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.gateway.statement.SpoolSpace;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.TreeMap;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.gateway.write.HeldLog.Effect;
+import io.minitable.gateway.write.HeldLog.Entry;
+import io.minitable.core.RowValue;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+class HeldLogTest {
+    private static final int KEYS = 300;
+
+    @TempDir
+    Path folder;
+
+    /** Entries of every size go to the heap and to the file, and savepoints fall in both. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 30, 0})
+    void itAgreesWithAListThroughAppendsAndTruncations(int memoryBytes) {
+        var random = new Random(memoryBytes);
+        var disk = new SpoolSpace(folder, () -> 1 << 30, new SimpleMeterRegistry());
+        NavigableMap<Long, Entry> byPosition = new TreeMap<>();
+        try (HeldLog log = new HeldLog(disk, new MemoryAccount(memoryBytes))) {
+            for (int step = 1; step <= 6_000; step++) {
+                Key key = Key.of((long) random.nextInt(KEYS));
+                Change change = change(key, random);
+                var entry = new Entry(step, Effect.APPLIED, change, random.nextBoolean() ? change : change(key, random));
+                byPosition.put(log.length(), entry);
+                log.append(entry);
+                if (step % 500 == 0) {
+                    long savepoint = byPosition.floorKey(random.nextLong(log.length() / 2, log.length()));
+                    byPosition.tailMap(savepoint).clear();
+                    log.truncate(savepoint);
+                    requireSame(log, byPosition.values());
+                }
+            }
+        }
+        assertThatNoException().isThrownBy(() -> disk.reserve(1 << 30));
+    }
+
+    private static Change change(Key key, Random random) {
+        var cells = new RowValue.Builder(1);
+        cells.add("x".repeat(random.nextInt(400) == 0 ? random.nextInt(700_000) : random.nextInt(200)));
+        return Change.of(Mutation.Kind.PUT, key, cells.build(), 0);
+    }
+
+    private static void requireSame(HeldLog log, Collection<Entry> entries) {
+        Map<Key, List<Entry>> chains = entries.stream().collect(Collectors.groupingBy(entry -> entry.change().key()));
+        assertThat(log.keys()).isEqualTo(chains.size());
+        for (long number = 0; number < KEYS; number++) {
+            assertThat(log.chain(Key.of(number))).isEqualTo(chains.getOrDefault(Key.of(number), List.of()));
+        }
+        List<Change> nets = new ArrayList<>();
+        Batches batches = log.nets(_ -> true);
+        for (List<Change> batch = batches.takeBatch(); !batch.isEmpty(); batch = batches.takeBatch()) {
+            nets.addAll(batch);
+        }
+        assertThat(nets)
+                .isEqualTo(chains.values().stream()
+                        .map(List::getLast)
+                        .sorted(Comparator.comparingInt(Entry::statement))
+                        .map(Entry::net)
+                        .toList());
+    }
+}
