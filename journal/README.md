@@ -51,6 +51,7 @@ specification that it was built to. None of them is in this repository.
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [Loaders that write inside `BEGIN`](buffered-blocks.md)
+- [One path for a write, built on the atomic commit](one-path-for-a-write.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
 - [Checks between a write and its last copy](checking-stored-bytes.md)

@@ -1,5 +1,7 @@
 # Let loaders write inside BEGIN, without transactions across rows
 
+Since 0.6 the commit is atomic, and on by default: see [one path for a write](one-path-for-a-write.md).
+
 **The problem.** In an operator's trial (by a model), Spark, Debezium's JDBC sink, pandas and psycopg's default mode all got `0A000`, since they write inside `BEGIN`. Spark's overwrite had dropped the table by then.
 None of them needs isolation. They need a failed task to leave nothing behind, and a count for each statement.
 

@@ -166,7 +166,7 @@ for either of two standbys, ran once. The batches ran once on later code, and th
 | the same, one client | 490 to 950 | 8,800 | |
 | rows a second in one connection's batches of 1,000 upserts: one tablet, until its load splits it | 20,000 to 30,000 | 50,000 to 73,000 | no slower: **missed** |
 | the same, scattered over 100 tablets | 450 to 1,150 | | **missed** |
-| the same, with [`minitable.batch_order = by_key`](../docs/writes.md#batches) | 24,000 to 37,000 | | **missed** |
+| the same, with [`minitable.batch_order = by_key`](../docs/writes.md#row-by-row) | 24,000 to 37,000 | | **missed** |
 | the same, with autocommit off | 25,000 to 37,000 | 52,000 to 62,000 | **missed** |
 | gateway CPU for a row of 720 bytes in `COPY`, one run | 16 µs, of 210 with a 100% sample | | |
 

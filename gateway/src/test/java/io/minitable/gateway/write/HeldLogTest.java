@@ -1,29 +1,29 @@
 package io.minitable.gateway.write;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.minitable.core.Key;
-import java.util.List;
-import java.util.Map;
-import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.protocol.Mutation;
-import java.util.NavigableMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.minitable.gateway.statement.SpoolSpace;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Key;
+import io.minitable.core.RowValue;
+import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.gateway.write.HeldLog.Effect;
 import io.minitable.gateway.write.HeldLog.Entry;
-import io.minitable.core.RowValue;
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import io.minitable.protocol.Mutation;
+import io.minitable.rpc.memory.MemoryAccount;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeldLogTest {
     private static final int KEYS = 300;
@@ -42,7 +42,8 @@ class HeldLogTest {
             for (int step = 1; step <= 6_000; step++) {
                 Key key = Key.of((long) random.nextInt(KEYS));
                 Change change = change(key, random);
-                var entry = new Entry(step, Effect.APPLIED, change, random.nextBoolean() ? change : change(key, random));
+                var entry =
+                        new Entry(step, Effect.APPLIED, change, random.nextBoolean() ? change : change(key, random));
                 byPosition.put(log.length(), entry);
                 log.append(entry);
                 if (step % 500 == 0) {
@@ -63,7 +64,8 @@ class HeldLogTest {
     }
 
     private static void requireSame(HeldLog log, Collection<Entry> entries) {
-        Map<Key, List<Entry>> chains = entries.stream().collect(Collectors.groupingBy(entry -> entry.change().key()));
+        Map<Key, List<Entry>> chains = entries.stream()
+                .collect(Collectors.groupingBy(entry -> entry.change().key()));
         assertThat(log.keys()).isEqualTo(chains.size());
         for (long number = 0; number < KEYS; number++) {
             assertThat(log.chain(Key.of(number))).isEqualTo(chains.getOrDefault(Key.of(number), List.of()));
