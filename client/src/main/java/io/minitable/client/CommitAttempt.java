@@ -2,9 +2,6 @@ package io.minitable.client;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.CommitId;
-import io.minitable.protocol.CommitOutcome;
-import io.minitable.protocol.CommitState;
 import io.minitable.protocol.Decide;
 import io.minitable.protocol.Hold;
 import io.minitable.protocol.Stage;
@@ -14,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +56,10 @@ public final class CommitAttempt {
     private CompletableFuture<Void> ready = Futures.done();
 
     private @Nullable StagedParts parts;
-    private @Nullable Decision decision;
     private @Nullable MinitableException failure;
     private long bytesInFlight;
     private boolean isCommitting;
+    private boolean isAborted;
 
     CommitAttempt(Coordinator coordinator, CommitHistory history) {
         this.coordinator = coordinator;
@@ -107,14 +105,12 @@ public final class CommitAttempt {
      */
     public CompletableFuture<Void> abort() {
         return coordinator.loop().submit(() -> {
-            MinitableException cancelled = SqlState.QUERY_CANCELED.error("the commit was cancelled");
-            if (parts != null) {
-                parts.giveUp(cancelled);
-            }
+            isAborted = true;
             if (!isCommitting) {
-                var _ = end(cancelled);
+                var _ = end(cancelled());
+            } else if (parts != null) {
+                parts.giveUp(cancelled());
             }
-            history.cancel(cancelled);
             return ended;
         });
     }
@@ -124,12 +120,17 @@ public final class CommitAttempt {
      * if that takes ten minutes.
      */
     public CompletableFuture<Void> settled() {
-        return ended.thenComposeAsync(_ -> decision == null ? Futures.done() : decision.settled, coordinator.loop());
+        return ended.thenComposeAsync(_ -> ofDecision(decision -> decision.settled), coordinator.loop());
     }
 
     /** Completes once the attempt has ended and has told all the tablets that it will. */
     CompletableFuture<Void> finished() {
-        return ended.thenCompose(_ -> decision == null ? Futures.done() : decision.finished);
+        return ended.thenCompose(_ -> ofDecision(decision -> decision.finished));
+    }
+
+    private CompletableFuture<Void> ofDecision(Function<Decision, CompletableFuture<Void>> event) {
+        Decision decision = parts == null ? null : parts.decision();
+        return decision == null ? Futures.done() : event.apply(decision);
     }
 
     /**
@@ -188,15 +189,25 @@ public final class CommitAttempt {
         if (ended.isDone()) {
             return failure == null ? cause : failure;
         }
-        MinitableException first =
-                parts == null || parts.failure() == null || decision != null ? cause : parts.failure();
-        failure = first instanceof RestartCommitException restart ? history.judge(restart) : first;
+        failure = cause instanceof RestartCommitException restart
+                ? isAborted ? cancelled() : history.judge(restart)
+                : cause;
         MinitableException reason = failure;
         Futures.complete(ended);
         if (parts != null) {
             parts.giveUp(reason);
         }
         return reason;
+    }
+
+    private static MinitableException cancelled() {
+        return SqlState.QUERY_CANCELED.error("the commit was cancelled");
+    }
+
+    private void requireNotAborted() {
+        if (isAborted) {
+            throw cancelled();
+        }
     }
 
     private void requireNotCommitting() {
@@ -233,13 +244,10 @@ public final class CommitAttempt {
     }
 
     private CompletableFuture<List<StageResult>> deliver(List<TableWrite> writes) {
-        parts().noteGiven(writes.size());
-        return parts().whileOpen(
-                        new StageDelivery(coordinator, parts(), newStage().build(), writes, (_, _) -> {}).start());
-    }
-
-    private Stage.Builder newStage() {
-        return Stage.newBuilder().setCommit(parts().id).setBeganAt(history.beganAt(coordinator.writer()));
+        StagedParts open = parts();
+        open.noteGiven(writes.size());
+        Stage stage = history.newStage(open.id, coordinator.writer()).build();
+        return open.whileOpen(new StageDelivery(coordinator, open, stage, writes, (_, _) -> {}).start());
     }
 
     private CompletableFuture<CommitResult> commitAt(List<TableWrite> lastBatch, @Nullable CommitHome home) {
@@ -253,163 +261,70 @@ public final class CommitAttempt {
                 if (result instanceof CommitResult.Committed) {
                     Futures.complete(ended);
                 } else {
-                    history.requireNotCancelled();
+                    requireNotAborted();
                 }
                 return result;
             });
         });
     }
 
-    /** Tries with the hold riding on the stage. At any trouble that try is aborted, and the writes go in steps under another id. */
     private CompletableFuture<CommitResult> commitAtOnce(List<TableWrite> writes) {
-        return parts().whileOpen(prepare(writes).thenCompose(_ -> BatchShape.of(writes, coordinator)))
-                .thenCompose(shape -> shape.fitsOneRound()
-                        ? tryAtOnce(writes, shape)
-                        : CompletableFuture.completedFuture(OptionalLong.empty()))
+        return parts().whileOpen(prepare(writes))
+                .thenCompose(_ -> new OneRoundCommit(coordinator, history, parts(), writes).start())
                 .thenCompose(timestamp -> {
                     if (timestamp.isPresent()) {
                         return CompletableFuture.completedFuture(new CommitResult.Committed(timestamp.getAsLong()));
                     }
                     parts = null;
-                    decision = null;
-                    history.requireNotCancelled();
+                    requireNotAborted();
                     return commitInSteps(writes, null);
                 });
-    }
-
-    private CompletableFuture<OptionalLong> tryAtOnce(List<TableWrite> writes, BatchShape shape) {
-        StagedParts tried = parts();
-        tried.noteGiven(writes.size());
-        Hold hold = coordinator.hold(shape.home(), coordinator.lead().micros(shape.size(), history.misses()));
-        var holds = new Holds(coordinator.loop());
-        var atHome = new Decision(coordinator, tried, hold, new Decision.AtKey(shape.home()));
-        Stage stage =
-                newStage().setHold(hold).setWhole(shape.size().parts() == 1).build();
-        if (stage.getWhole()) {
-            return commitWhole(writes, stage, atHome);
-        }
-        return tried.whileOpen(new StageDelivery(coordinator, tried, stage, writes, holds::add).start())
-                .thenRun(() -> requireSums(holds))
-                .handle((_, trouble) -> trouble)
-                .thenCompose(trouble -> {
-                    if (trouble == null) {
-                        return decide(atHome, holds);
-                    }
-                    tried.giveUp(MinitableException.from(trouble));
-                    return noCommitAfter(MinitableException.from(trouble));
-                });
-    }
-
-    /** A tablet that has been silent for the whole timeout is not waited for a second time. */
-    private static CompletableFuture<OptionalLong> noCommitAfter(MinitableException trouble) {
-        return Attempts.isPassing(trouble)
-                ? CompletableFuture.failedFuture(trouble)
-                : CompletableFuture.completedFuture(OptionalLong.empty());
-    }
-
-    /** The one request is the decision too, so once it may have arrived, only the home knows the outcome. */
-    private CompletableFuture<OptionalLong> commitWhole(List<TableWrite> writes, Stage stage, Decision atHome) {
-        List<CommitState> answers = new ArrayList<>(1);
-        var delivery = new StageDelivery(coordinator, parts(), stage, writes, (_, state) -> answers.add(state));
-        return delivery.start().handle((_, trouble) -> trouble).thenCompose(trouble -> {
-            if (trouble != null && !delivery.isInDoubt()) {
-                return noCommitAfter(MinitableException.from(trouble));
-            }
-            decision = atHome;
-            boolean isDecided =
-                    !answers.isEmpty() && answers.getLast().getOutcome().getKind() != CommitOutcome.Kind.UNDECIDED;
-            CompletableFuture<CommitState> answer = isDecided
-                    ? CompletableFuture.completedFuture(answers.getLast()).thenApply(atHome::take)
-                    : trouble != null && Attempts.isPassing(MinitableException.from(trouble))
-                            ? atHome.giveUp(MinitableException.from(trouble))
-                            : atHome.ask(0);
-            return answer.thenApply(state -> {
-                coordinator.writer().saw(state.getTime());
-                return timestampOf(state);
-            });
-        });
     }
 
     private CompletableFuture<CommitResult> commitInSteps(List<TableWrite> writes, @Nullable CommitHome home) {
         return stageNow(writes)
                 .thenCompose(results -> results.stream().allMatch(StageResult::isStaged)
-                        ? staged.thenCompose(_ -> home == null ? holdAtTablet() : holdFor(home))
+                        ? staged.thenCompose(_ -> home == null ? decideAtTablet() : decideAt(home))
                                 .thenApply(timestamp -> new CommitResult.Committed(
                                         timestamp.orElseThrow(RestartCommitException::decidedLate)))
                         : CompletableFuture.completedFuture(new CommitResult.Missed(results)));
     }
 
-    private CompletableFuture<OptionalLong> holdAtTablet() {
+    private CompletableFuture<OptionalLong> decideAtTablet() {
         TableWrite home = parts().home();
         if (home == null) {
-            parts().seal();
-            var _ = parts().tell(StagedParts.ABORTED, (_, _) -> false);
+            parts().giveUp(misuse("it has nothing to write"));
             return CompletableFuture.completedFuture(
                     OptionalLong.of(coordinator.writer().latestTimestamp()));
         }
-        return holdAndDecide(home, new Decision.AtKey(home));
+        return holdAndDecide(coordinator.hold(home, leadMicros(0)), new Decision.AtKey(home));
     }
 
-    private CompletableFuture<OptionalLong> holdFor(CommitHome home) {
-        CommitId id = parts().id;
-        return parts().whileOpen(
-                        home.beforeHold(id).thenRun(() -> {}).whenCompleteAsync((_, _) -> {}, coordinator.loop()))
-                .thenCompose(_ -> holdAndDecide(null, new Decision.Outside(home)))
+    private CompletableFuture<OptionalLong> decideAt(CommitHome home) {
+        StagedParts open = parts();
+        return open.whileOpen(
+                        home.beforeHold(open.id).thenRun(() -> {}).whenCompleteAsync((_, _) -> {}, coordinator.loop()))
+                .thenCompose(_ -> holdAndDecide(
+                        coordinator.hold(null, leadMicros(OUTSIDE_HOME_DOUBLINGS)), new Decision.Outside(home)))
                 .whenComplete((_, trouble) -> {
-                    if (trouble != null && decision == null) {
+                    if (trouble != null && open.decision() == null) {
                         long deadline = coordinator.hold(null, 0).getDeadline();
                         var _ = home.decide(
-                                id, Decide.newBuilder().setDeadline(deadline).build());
+                                open.id,
+                                Decide.newBuilder().setDeadline(deadline).build());
                     }
                 });
     }
 
-    private CompletableFuture<OptionalLong> holdAndDecide(@Nullable TableWrite homeKey, Decision.Home home) {
-        int doublings = history.misses() + (homeKey == null ? OUTSIDE_HOME_DOUBLINGS : 0);
-        Hold hold = coordinator.hold(homeKey, coordinator.lead().micros(parts().size(), doublings));
+    private long leadMicros(int doublings) {
+        return coordinator.lead().micros(parts().size(), history.misses() + doublings);
+    }
+
+    private CompletableFuture<OptionalLong> holdAndDecide(Hold hold, Decision.Home home) {
         var holds = new Holds(coordinator.loop());
         return parts().hold(hold, holds).thenCompose(_ -> {
-            requireSums(holds);
-            return decide(new Decision(coordinator, parts(), hold, home), holds);
+            holds.requireAll(parts().tally());
+            return new Decision(coordinator, history, parts(), hold, home).commit(holds);
         });
-    }
-
-    private void requireSums(Holds holds) {
-        if (!holds.addUpTo(parts().tally())) {
-            throw RestartCommitException.lostRows();
-        }
-    }
-
-    /** Gives the timestamp once it has come. Until then the client's other writes must not follow it, or they would all wait for it. */
-    private CompletableFuture<OptionalLong> decide(Decision atHome, Holds holds) {
-        parts().seal();
-        decision = atHome;
-        long asked = Math.max(
-                holds.highest(), parts().hasLocks() ? 1 : coordinator.writer().latestTimestamp() + 1);
-        return atHome.ask(asked).thenCompose(answer -> {
-            if (answer.getTime() != 0) {
-                coordinator.lead().observe(holds.elapsedNanos());
-                coordinator.writer().saw(answer.getTime());
-                holds.noteTime(answer);
-            }
-            OptionalLong timestamp = timestampOf(answer);
-            if (timestamp.isEmpty()) {
-                history.noteMiss();
-                return CompletableFuture.completedFuture(timestamp);
-            }
-            if (timestamp.getAsLong() < asked) {
-                throw new IllegalStateException("a commit that is held at " + asked + " got " + timestamp);
-            }
-            return holds.reaching(timestamp.getAsLong()).thenApply(_ -> {
-                coordinator.writer().saw(timestamp.getAsLong());
-                return timestamp;
-            });
-        });
-    }
-
-    private static OptionalLong timestampOf(CommitState answer) {
-        return answer.getOutcome().getKind() == CommitOutcome.Kind.COMMITTED
-                ? OptionalLong.of(answer.getOutcome().getCommitTimestamp())
-                : OptionalLong.empty();
     }
 }

@@ -3,7 +3,7 @@ package io.minitable.client;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitId;
-import org.jspecify.annotations.Nullable;
+import io.minitable.protocol.Stage;
 
 /** What the attempts of one commit hand on to each other: its age, and how often it has failed. On the loop only. */
 final class CommitHistory {
@@ -19,7 +19,6 @@ final class CommitHistory {
     private int conflicts;
     private int otherRestarts;
     private int misses;
-    private @Nullable MinitableException cancellation;
 
     /** A process that was restored with its memory must not use an id again, so random numbers will not do. */
     CommitId newId(Coordinator coordinator) {
@@ -30,11 +29,12 @@ final class CommitHistory {
         return CommitId.newBuilder().setHigh(identity).setLow(fresh).build();
     }
 
-    long beganAt(Writer writer) {
+    /** The commit's age counts from its first stage. */
+    Stage.Builder newStage(CommitId id, Writer writer) {
         if (beganAt == 0) {
             beganAt = writer.estimatedTime();
         }
-        return beganAt;
+        return Stage.newBuilder().setCommit(id).setBeganAt(beganAt);
     }
 
     /** The number of the client's last single write before the commit began. */
@@ -54,21 +54,8 @@ final class CommitHistory {
         misses++;
     }
 
-    void cancel(MinitableException reason) {
-        cancellation = reason;
-    }
-
-    void requireNotCancelled() {
-        if (cancellation != null) {
-            throw cancellation;
-        }
-    }
-
     /** Counts a restart, and gives what the caller is to get: the same, unless there are to be no more attempts. */
     MinitableException judge(RestartCommitException restart) {
-        if (cancellation != null) {
-            return cancellation;
-        }
         boolean mayGoOn = restart.isConflict() ? ++conflicts < MAX_CONFLICTS : ++otherRestarts < MAX_OTHER_RESTARTS;
         return mayGoOn
                 ? restart

@@ -14,6 +14,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.CommitHome;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Decision {
     private static final Duration SETTLING_TIME = Duration.ofMinutes(10);
-
     private static final Duration SETTLING_PAUSE = Duration.ofSeconds(1);
+
+    /** It is short, since the commit may have waited for the same tablet for its whole timeout. */
+    private static final Duration FINDING_OUT_TIME = Duration.ofSeconds(2);
 
     /** Completes once the outcome stands, and fails if the home stays silent. */
     final CompletableFuture<Void> settled = new CompletableFuture<>();
@@ -33,6 +36,7 @@ final class Decision {
     final CompletableFuture<Void> finished = new CompletableFuture<>();
 
     private final Coordinator coordinator;
+    private final CommitHistory history;
     private final StagedParts parts;
     private final Hold hold;
     private final Home home;
@@ -49,38 +53,78 @@ final class Decision {
 
     record Outside(CommitHome home) implements Home {}
 
-    Decision(Coordinator coordinator, StagedParts parts, Hold hold, Home home) {
+    Decision(Coordinator coordinator, CommitHistory history, StagedParts parts, Hold hold, Home home) {
         this.coordinator = coordinator;
+        this.history = history;
         this.parts = parts;
         this.hold = hold;
         this.home = home;
     }
 
-    /** Asks to commit at the timestamp, or with 0 to abort. Gives the home's answer, which is a commit or an abort, or fails with 40003. */
-    CompletableFuture<CommitState> ask(long timestamp) {
-        return send(timestamp)
-                .exceptionallyCompose(failure -> {
-                    MinitableException cause = MinitableException.from(failure);
-                    if (home instanceof Outside && !cause.is(SqlState.OUTCOME_UNKNOWN)) {
-                        var _ = publish(stateOf(StagedParts.ABORTED));
-                        throw cause;
-                    }
-                    return giveUp(cause);
-                })
-                .thenApply(this::take);
+    /**
+     * Asks to commit parts that are all held. It gives no timestamp if the commit was aborted first, and otherwise only once that time has
+     * come. Until then the client's other writes must not follow it, or they would all wait for it.
+     */
+    CompletableFuture<OptionalLong> commit(Holds holds) {
+        MinitableException givenUp = parts.failure();
+        if (givenUp != null) {
+            return CompletableFuture.failedFuture(givenUp);
+        }
+        long asked = parts.hasLocks() ? holds.highest() : hold.getAfterTimestamp() + 1;
+        return ask(asked, coordinator.timeout()).thenCompose(answer -> {
+            if (home instanceof AtKey) {
+                coordinator.lead().observe(holds.elapsedNanos());
+                holds.noteTime(answer);
+            }
+            OptionalLong timestamp = timestampOf(answer);
+            if (timestamp.isEmpty()) {
+                history.noteMiss();
+                return CompletableFuture.completedFuture(timestamp);
+            }
+            if (timestamp.getAsLong() < asked) {
+                throw unknown("its id has been committed before, as after a restore from a memory snapshot");
+            }
+            return holds.reaching(timestamp.getAsLong()).thenApply(_ -> {
+                coordinator.writer().saw(timestamp.getAsLong());
+                return timestamp;
+            });
+        });
     }
 
-    /** Fails with 40003, and goes on asking the silent home to abort. */
-    CompletableFuture<CommitState> giveUp(MinitableException silence) {
-        settle(new Backoff(coordinator.loop(), SETTLING_TIME));
-        return CompletableFuture.failedFuture(unknown(silence.getMessage()));
+    /** Takes the answer to a whole commit. */
+    CompletableFuture<OptionalLong> accept(CommitState answer) {
+        parts.entrustTo(this);
+        publish(answer);
+        return CompletableFuture.completedFuture(answer).thenApply(Decision::timestampOf);
     }
 
-    /** Takes the home's answer, as {@link #ask} does. */
-    CommitState take(CommitState answer) {
-        var _ = publish(answer);
+    /** Settles a whole commit that got no answer. */
+    CompletableFuture<OptionalLong> findOut() {
+        return ask(0, FINDING_OUT_TIME).thenApply(Decision::timestampOf);
+    }
+
+    /** Asks to commit at the timestamp, or with 0 to abort. If the home is silent it fails with 40003, and goes on asking to abort. */
+    private CompletableFuture<CommitState> ask(long timestamp, Duration timeout) {
+        parts.entrustTo(this);
+        return send(timestamp, timeout).handle((answer, failure) -> {
+            if (failure == null) {
+                publish(answer);
+                return answer;
+            }
+            MinitableException cause = MinitableException.from(failure);
+            if (home instanceof Outside && !cause.is(SqlState.OUTCOME_UNKNOWN)) {
+                publish(stateOf(StagedParts.ABORTED));
+                throw cause;
+            }
+            settle(new Backoff(coordinator.loop(), SETTLING_TIME));
+            throw unknown(cause.getMessage());
+        });
+    }
+
+    private static OptionalLong timestampOf(CommitState answer) {
         return switch (answer.getOutcome().getKind()) {
-            case COMMITTED, ABORTED -> answer;
+            case COMMITTED -> OptionalLong.of(answer.getOutcome().getCommitTimestamp());
+            case ABORTED -> OptionalLong.empty();
             case FORGOTTEN, UNDECIDED, UNRECOGNIZED -> throw unknown("its outcome is no longer kept");
         };
     }
@@ -91,14 +135,14 @@ final class Decision {
                 "Either all of it has, or none. Read one of its rows to find out.");
     }
 
-    private CompletableFuture<CommitState> send(long timestamp) {
+    private CompletableFuture<CommitState> send(long timestamp, Duration timeout) {
         Decide decide = Decide.newBuilder()
                 .setCommitTimestamp(timestamp)
                 .setDeadline(hold.getDeadline())
                 .addAllParts(parts.describe())
                 .build();
         return switch (home) {
-            case AtKey tablet -> tablet.take(parts.newStep().setDecide(decide).build(), coordinator.timeout());
+            case AtKey tablet -> tablet.take(parts.newStep().setDecide(decide).build(), timeout);
             case Outside(CommitHome outside) ->
                 Futures.done()
                         .thenCompose(_ -> outside.decide(parts.id, decide))
@@ -112,9 +156,9 @@ final class Decision {
     }
 
     private void settle(Backoff backoff) {
-        send(0).whenComplete((answer, failure) -> {
+        send(0, coordinator.timeout()).whenComplete((answer, failure) -> {
             if (failure == null) {
-                var _ = publish(answer);
+                publish(answer);
             } else if (MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)) {
                 end(null);
             } else if (!backoff.retry(() -> settle(backoff), SETTLING_PAUSE)) {
@@ -129,12 +173,15 @@ final class Decision {
     }
 
     /** The home tells the parts that this does not reach. */
-    private CompletableFuture<Void> publish(CommitState answer) {
+    private void publish(CommitState answer) {
         CommitOutcome outcome = answer.getOutcome();
-        CompletableFuture<Void> told = parts.tell(outcome, (tableId, keys) -> isAtHome(tableId, keys, answer));
-        Futures.complete(settled);
-        return told.thenCompose(_ -> outcome.getKind() == CommitOutcome.Kind.COMMITTED ? reportAllTold() : told)
+        if (home instanceof AtKey) {
+            coordinator.writer().saw(answer.getTime());
+        }
+        parts.tell(outcome, (tableId, keys) -> isAtHome(tableId, keys, answer))
+                .thenCompose(_ -> outcome.getKind() == CommitOutcome.Kind.COMMITTED ? reportAllTold() : Futures.done())
                 .whenComplete((_, _) -> Futures.complete(finished));
+        Futures.complete(settled);
     }
 
     private boolean isAtHome(long tableId, KeyRange keys, CommitState answer) {

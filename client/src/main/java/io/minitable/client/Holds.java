@@ -49,8 +49,8 @@ final class Holds {
         offsetMicros = Math.max(offsetMicros, state.getTime() - elapsedNanos() / 1_000);
     }
 
-    /** Whether just the keys that were staged are held. */
-    boolean addUpTo(Tally staged) {
+    /** Throws unless just the keys that were staged are held. */
+    void requireAll(Tally staged) {
         Tally held = Tally.NONE;
         for (KeyRangeMap<CommitState> ofTable : counted.values()) {
             for (KeyRangeMap.Part<CommitState> part : ofTable.parts()) {
@@ -58,7 +58,9 @@ final class Holds {
                 held = held.plus(state.getStagedKeys(), state.getStagedHashSum(), state.getPartMadeAt());
             }
         }
-        return isSound && held.equals(staged);
+        if (!isSound || !held.equals(staged)) {
+            throw RestartCommitException.lostRows();
+        }
     }
 
     /** The lowest timestamp that the commit can have. */

@@ -171,7 +171,7 @@ final class StageDelivery {
         }
         request.attempts
                 .ask(route, TabletMethods.WRITE, message.build(), Attempts.PATIENCE)
-                .whenComplete((response, callFailure) -> {
+                .handle((response, callFailure) -> {
                     if (callFailure == null && stage.getWhole()) {
                         server.ticket = response.getTicket();
                     }
@@ -191,7 +191,9 @@ final class StageDelivery {
                     } else {
                         take(route, request, response);
                     }
-                });
+                    return true;
+                })
+                .exceptionally(done::completeExceptionally);
     }
 
     private WriteRequest.Builder message(Request request) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * What tablets have taken under one commit id. It keeps a range of keys for each tablet and two sums, and nothing for each row. Steps
  * go to those ranges, whichever tablets have them by then.
  *
- * <p>It is open until it is either given up, which tells the parts to drop their rows, or sealed for a decision. Only the coordinator
+ * <p>It is open until it is either given up, which tells the parts to drop their rows, or left to a {@link Decision}. Only the coordinator
  * asks to commit, so until then it may abort without the home. On the loop only.
  */
 final class StagedParts {
@@ -52,7 +52,7 @@ final class StagedParts {
     private @Nullable TableWrite home;
     private Loop.@Nullable Timer renewals;
     private @Nullable MinitableException failure;
-    private boolean isSealed;
+    private @Nullable Decision decision;
 
     private record Place(long tableId, long tabletId) {}
 
@@ -103,7 +103,7 @@ final class StagedParts {
             var _ = steps.tell(range, id, ABORTED, coordinator.timeout());
             return;
         }
-        if (isSealed) {
+        if (decision != null) {
             throw new IllegalStateException("rows were staged after the decision was asked for");
         }
         Part part = parts.computeIfAbsent(new Place(table.id(), tabletId), _ -> new Part(steps, range));
@@ -219,9 +219,9 @@ final class StagedParts {
         return failure;
     }
 
-    /** Does nothing once it is sealed. A part that does not hear of it lapses, or asks the home. */
+    /** Does nothing once it has a decision. A part that does not hear of it lapses, or asks the home. */
     void giveUp(MinitableException reason) {
-        if (failure != null || isSealed) {
+        if (failure != null || decision != null) {
             return;
         }
         failure = reason;
@@ -230,13 +230,16 @@ final class StagedParts {
         List.copyOf(waiting).forEach(result -> result.completeExceptionally(reason));
     }
 
-    /** From now on only the home can abort it. Throws if it was given up. */
-    void seal() {
-        if (failure != null) {
-            throw failure;
-        }
-        isSealed = true;
+    /** From now on only the home can abort it. */
+    void entrustTo(Decision asked) {
+        decision = asked;
         stopRenewing();
+    }
+
+    /** Null until the home may have been asked to commit. */
+    @Nullable
+    Decision decision() {
+        return decision;
     }
 
     private void stopRenewing() {

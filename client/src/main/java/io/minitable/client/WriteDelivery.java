@@ -323,7 +323,8 @@ final class WriteDelivery {
             PendingWrite write = part.writes.get(i);
             if (write.isParked()) {
                 if (results.get(i) > 0) {
-                    throw new IllegalStateException("a write has overtaken one that waits for a lock");
+                    write.result.completeExceptionally(
+                            SqlState.INTERNAL_ERROR.error("a write has overtaken one that waits for a lock"));
                 }
             } else if (results.get(i) >= 0) {
                 write.result.complete(new WriteResult(results.get(i)));
