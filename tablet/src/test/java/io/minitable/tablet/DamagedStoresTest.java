@@ -94,6 +94,27 @@ class DamagedStoresTest {
     }
 
     @Test
+    void aHeldPartIsMendedWithItsTablet() throws IOException {
+        CommitRequests commit = cluster.commit(0);
+        cluster.stage(commit.stage(puts(0, 50, "b")));
+        long heldAt = cluster.step(0, commit.hold()).getHeldAt();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        for (int position = 0; position < members.size(); position++) {
+            damage(position);
+        }
+        cluster.world.runFor(Duration.ofSeconds(30));
+
+        cluster.step(0, commit.decide(heldAt));
+
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(members)
+                .allSatisfy(server -> assertThat(server.rowsAround(0))
+                        .hasSize(ROWS - 1)
+                        .filteredOn(row -> row.endsWith("@" + heldAt))
+                        .hasSize(50));
+    }
+
+    @Test
     void allButOneBlockOfADamagedStoreCanBeSalvaged() throws IOException {
         damage(0);
         cluster.until(() -> Files.exists(folder.resolve("store0.corrupt")));

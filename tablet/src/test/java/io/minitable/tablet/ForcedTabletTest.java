@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.VirtualServers.Server;
@@ -97,6 +99,56 @@ class ForcedTabletTest {
         cluster.place(0, cluster.servers.subList(0, 3));
         old.forEach(server -> cluster.awaitSameRows(0, server));
         assertThat(survivor.rowsAround(0)).hasSize(10);
+    }
+
+    @Test
+    void theSurvivorKeepsItsHeldPartAndAnotherReplicaSetsItsRowsAside() {
+        CommitRequests commit = cluster.commit(0);
+        cluster.stage(commit.stage(puts(0, 10, "a")));
+        long heldAt = cluster.step(0, commit.hold()).getHeldAt();
+        Server survivor = cluster.leader(0);
+        Server other = cluster.follower(0);
+        cluster.awaitSameRows(0, other);
+        othersThan(survivor).forEach(Server::losePower);
+        assertThat(inspect(survivor, TABLET).getHeldFrom()).isEqualTo(heldAt);
+
+        succeed(survivor);
+        cluster.step(0, commit.decide(heldAt));
+
+        cluster.until(() -> survivor.rowsAround(0).size() == 10);
+        assertThat(Lineages.tip(cluster.led(0).lineage()).getHeldFrom()).isEqualTo(heldAt);
+        other.restart();
+        cluster.world.runFor(Duration.ofSeconds(5));
+        cluster.call(
+                other,
+                TabletAdminMethods.ABANDON,
+                AbandonReplicaRequest.newBuilder().setTabletId(TABLET).build());
+        cluster.until(() -> other.aside.size() == 2);
+        assertThat(other.aside.values().stream().toList().getLast().toStringUtf8())
+                .contains("10 rows");
+    }
+
+    @Test
+    void aHeldPartIsSetAsideIfItIsDroppedAfterItsHomeWasForced() {
+        cluster.sampleEverything();
+        Server leader = cluster.leader(0);
+        List<CommitRequests> commits = List.of(cluster.commit(0), cluster.commit(0));
+        for (int i = 0; i < commits.size(); i++) {
+            cluster.stage(commits.get(i).stage(puts(10L * i, 10L * i + 3 + i, "a")));
+            CommitStep.Builder hold = commits.get(i).hold().toBuilder();
+            hold.getHoldBuilder().getHomeBuilder().addRoutesBuilder().setTabletId(SUCCESSOR + i);
+            cluster.step(0, hold.build());
+        }
+        CatalogState.Builder catalog = leader.cluster.catalog().state().toBuilder();
+        catalog.setVersion(catalog.getVersion() + 1).getTablesBuilder(0).addAbandonedTabletIds(SUCCESSOR);
+        leader.cluster.publish(catalog.build());
+
+        commits.forEach(commit -> cluster.step(0, commit.tell(CommitRequests.ABORTED)));
+
+        assertThat(leader.aside).hasSize(2);
+        assertThat(leader.aside.values().stream().toList().getLast().toStringUtf8())
+                .contains("3 rows", "was forced");
+        assertThat(cluster.write(puts(0, 20, "b"))).hasSize(20);
     }
 
     @Test

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.FreezeTabletRequest;
@@ -87,6 +88,26 @@ class SalvagedLogsTest {
         for (int position = 0; position < members.size(); position++) {
             assertSalvages("store" + position, rows);
         }
+    }
+
+    @Test
+    void aCommitThatWasStagedInTheStoreAndDecidedInTheLogIsSalvagedWhole() throws IOException {
+        CommitRequests commit = cluster.commit(ROWS / 4);
+        cluster.stage(commit.stage(puts(ROWS / 4, ROWS / 4 + 10, "b")));
+        cluster.world.runFor(Duration.ofMillis(200));
+        members.forEach(server -> server.store.flush());
+        cluster.stage(commit.stage(puts(ROWS / 4 + 10, 3 * ROWS / 4, "b")));
+        long timestamp = cluster.step(0, commit.hold()).getHeldAt() + 20 * Micros.PER_SECOND;
+        cluster.step(ROWS / 4, commit.decide(timestamp));
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        crashAndDamageAll();
+        cluster.world.runFor(Duration.ofSeconds(30));
+
+        List<String> rows = salvage("store0");
+        assertThat(rows.size()).isEqualTo(ROWS);
+        assertThat(rows.stream().filter(row -> row.endsWith("@" + timestamp)).count())
+                .isEqualTo(ROWS / 2);
     }
 
     @Test

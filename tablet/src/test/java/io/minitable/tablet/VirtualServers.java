@@ -10,14 +10,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.CommitRequest;
+import io.minitable.protocol.CommitResponse;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRef;
@@ -30,6 +36,7 @@ import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
 import io.minitable.protocol.TransferLeaderRequest;
+import io.minitable.protocol.VersionState;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.replication.disk.MemoryDisk;
@@ -69,7 +76,11 @@ final class VirtualServers {
     boolean wantFullReports;
     private final VirtualProcess outside = world.start("controller", Settings.defaults());
     private final Map<String, String> settings;
-    private CatalogState catalog = CatalogState.newBuilder().setVersion(1).build();
+    private CatalogState catalog = CatalogState.newBuilder()
+            .setVersion(1)
+            .setClusterVersion(VersionState.newBuilder()
+                    .setActive(Gate.ATOMIC_COMMITS.since().number()))
+            .build();
     private long sequence;
 
     final class Server {
@@ -196,7 +207,7 @@ final class VirtualServers {
                                 .setKind("BIGINT")
                                 .setNotNull(true)))
                 .addBands(BandDescriptor.newBuilder().setId(1).setHashes(Messages.of(HashBand.ALL)));
-        catalog = CatalogState.newBuilder().setVersion(2).addTables(table).build();
+        catalog = catalog.toBuilder().setVersion(2).addTables(table).build();
         servers.forEach(server -> server.cluster.publish(catalog));
         until(() -> led(0).completeFrom(HashBand.ALL).isPresent());
     }
@@ -254,6 +265,35 @@ final class VirtualServers {
 
     List<Long> write(List<Mutation> mutations) {
         return write(next(mutations));
+    }
+
+    WriteResponse stage(WriteRequest request) {
+        long key = firstKey(request.getMutationsList());
+        return call(
+                leader(key),
+                TabletMethods.WRITE,
+                request.toBuilder().setTabletId(led(key).id()).build());
+    }
+
+    CommitRequest requestFor(long key, CommitStep step) {
+        return CommitRequest.newBuilder()
+                .setTableId(TABLE)
+                .setTabletId(led(key).id())
+                .setKey(key(key).toByteString())
+                .setStep(step)
+                .build();
+    }
+
+    CommitState step(long key, CommitStep step) {
+        CommitResponse response = call(leader(key), TabletMethods.COMMIT, requestFor(key, step));
+        assertThat(response.hasState()).isTrue();
+        return response.getState();
+    }
+
+    /** A new commit with its home at the key. Its parts have no route there, so a held one stays until the test tells it. */
+    CommitRequests commit(long homeKey) {
+        return new CommitRequests(
+                ++sequence, homeKey, leader(homeKey).cluster.lowerBoundMicros() + 600 * Micros.PER_SECOND);
     }
 
     private static long firstKey(List<Mutation> mutations) {

@@ -186,11 +186,7 @@ final class CommitProposer {
         for (Commits.Step logged : work.getStepsList()) {
             CommitStep step = logged.getStep();
             if (step.hasTell() || step.hasDecide()) {
-                told.putIfAbsent(
-                        step.getCommit(),
-                        Math.max(
-                                step.getTell().getCommitTimestamp(),
-                                step.getDecide().getCommitTimestamp()));
+                told.putIfAbsent(step.getCommit(), timestampOf(step));
             }
         }
         long nowMicros = replicas.time().read().upperMicros();
@@ -212,6 +208,11 @@ final class CommitProposer {
         if (nextMicros != Long.MAX_VALUE) {
             drainAfter(Duration.of(nextMicros - nowMicros, ChronoUnit.MICROS));
         }
+    }
+
+    /** That of a tell or a decision, which is 0 for an abort. */
+    static long timestampOf(CommitStep step) {
+        return Math.max(step.getTell().getCommitTimestamp(), step.getDecide().getCommitTimestamp());
     }
 
     /** Whether the entries in flight may well end the part. One more would then be wasted. */

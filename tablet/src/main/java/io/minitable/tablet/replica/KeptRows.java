@@ -4,9 +4,13 @@ import io.minitable.core.Micros;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbandonedRowsHeader;
 import io.minitable.protocol.StoredRow;
+import io.minitable.tablet.api.RowCursor;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +28,34 @@ final class KeptRows {
         /** Null after the last. */
         @Nullable
         StoredRow next() throws IOException;
+    }
+
+    /** The rows of several cursors, one after the other. */
+    static final class Chain implements Source, AutoCloseable {
+        private final Iterator<Supplier<RowCursor>> rest;
+        private RowCursor current;
+
+        Chain(List<Supplier<RowCursor>> cursors) {
+            rest = cursors.iterator();
+            current = rest.next().get();
+        }
+
+        @Override
+        public @Nullable StoredRow next() {
+            var row = current.next();
+            while (row == null && rest.hasNext()) {
+                RowCursor ended = current;
+                current = rest.next().get();
+                ended.close();
+                row = current.next();
+            }
+            return row == null ? null : row.toMessage();
+        }
+
+        @Override
+        public void close() {
+            current.close();
+        }
     }
 
     private KeptRows() {}

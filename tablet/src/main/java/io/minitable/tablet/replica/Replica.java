@@ -113,7 +113,14 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                     .state(step.getCommit(), tablet.record().getKeys(), now)
                     .build());
         }
-        return replicas.mayServe(this) ? commits.step(key, step) : CompletableFuture.failedFuture(mayBeOutdated());
+        if (!replicas.mayServe(this)) {
+            return CompletableFuture.failedFuture(mayBeOutdated());
+        }
+        CommitPart part = tablet.parts().get(step.getCommit());
+        boolean aborts = (step.hasTell() || step.hasDecide()) && CommitProposer.timestampOf(step) == 0;
+        return aborts && part != null && part.state() == CommitPart.State.HELD && leading()
+                ? replicas.beforeDropping(this, part).thenCompose(_ -> commits.step(key, step))
+                : commits.step(key, step);
     }
 
     /** Completes once the step is applied here. */

@@ -81,6 +81,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private int rewinds;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private final List<Consumer<Replica>> commitListeners = new ArrayList<>();
+    private BiFunction<Replica, CommitPart, CompletableFuture<Void>> keeperOfParts = (_, _) -> Futures.done();
     private RowGuard guard = new RowGuard() {};
     private Function<List<DroppedEntries>, CompletableFuture<Void>> keeperOfWrites = _ -> Futures.done();
 
@@ -134,6 +135,15 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** Names who keeps the writes that the log drops. Call it before any group has had a turn. */
     void setAsideWith(Function<List<DroppedEntries>, CompletableFuture<Void>> taker) {
         keeperOfWrites = taker;
+    }
+
+    /** Names who sees a held part before a leader here drops it. Call it before any group has had a turn. */
+    void keepPartsWith(BiFunction<Replica, CommitPart, CompletableFuture<Void>> taker) {
+        keeperOfParts = taker;
+    }
+
+    CompletableFuture<Void> beforeDropping(Replica leader, CommitPart held) {
+        return keeperOfParts.apply(leader, held);
     }
 
     /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */

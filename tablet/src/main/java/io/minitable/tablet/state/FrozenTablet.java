@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.TableCells;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
@@ -22,6 +23,7 @@ import io.minitable.tablet.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,11 @@ public final class FrozenTablet implements TabletView {
     @Override
     public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
         return ChangeLog.read(snapshot, record, capture.collector(record, at(), keys, band, from, to, maxBytes));
+    }
+
+    /** As {@link PromisedRows}, of these commits. It blocks. */
+    public RowCursor promisedRows(Predicate<CommitId> commits) {
+        return new PromisedRows(snapshot, record, commits);
     }
 
     /** With the {@link #parts}, all that another node needs to hold the same tablet. */
