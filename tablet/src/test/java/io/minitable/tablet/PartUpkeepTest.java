@@ -67,7 +67,7 @@ class PartUpkeepTest {
         cluster.until(() -> cluster.servers.stream()
                 .anyMatch(server -> !server.rowsAround(0).isEmpty()));
 
-        assertThat(cluster.leader(0).cluster.lowerBoundMicros()).isBetween(timestamp, timestamp + 20_000);
+        assertThat(cluster.leader(0).cluster.lowerBoundMicros()).isBetween(timestamp - 5_000, timestamp + 20_000);
         assertThat(cluster.leader(0).rowsAround(0)).hasSize(10).allMatch(row -> row.endsWith("@" + timestamp));
     }
 

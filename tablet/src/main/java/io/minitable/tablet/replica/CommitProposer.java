@@ -11,6 +11,7 @@ import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletCommand.Commits;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Parts;
 import io.minitable.tablet.state.WriteResult;
@@ -51,6 +52,9 @@ final class CommitProposer {
 
     /** A timestamp that is further ahead is from a tablet that has overrun the clock, and is not waited for. */
     private static final long MAX_WAIT_MICROS = 30 * Micros.PER_SECOND;
+
+    /** A drain may begin so long before the clock has certainly reached its time. A tell then seldom needs a second entry. */
+    private static final long MAX_EARLY_MICROS = 5_000;
 
     private record Waiting(Commits.Step step, CompletableFuture<CommitState> result) {}
 
@@ -189,7 +193,8 @@ final class CommitProposer {
                 told.putIfAbsent(step.getCommit(), timestampOf(step));
             }
         }
-        long nowMicros = replicas.time().read().upperMicros();
+        ClusterClock.Bounds clock = replicas.time().read();
+        long nowMicros = Math.min(clock.upperMicros(), clock.reachedMicros() + MAX_EARLY_MICROS);
         long nextMicros = Long.MAX_VALUE;
         for (CommitPart part : parts.all().stream()
                 .filter(each -> (each.isDecided() || told.containsKey(each.id())) && !isCoveredInFlight(each))
