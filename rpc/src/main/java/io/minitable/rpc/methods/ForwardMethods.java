@@ -1,5 +1,6 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.AheadChunk;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.DeliveryReply;
 import io.minitable.protocol.Empty;
@@ -19,6 +20,10 @@ public final class ForwardMethods {
     /** Answers once the chunk's keys have a frontier at or above its timestamp. */
     public static final Method<SnapshotChunk, Empty> INSTALL =
             Method.bulk("forward.install", SnapshotChunk.parser(), Empty.parser());
+
+    /** Changes of a large commit before their time. Fails with 53000 if there is no room for them. */
+    public static final Method<AheadChunk, Empty> SEND_AHEAD =
+            Method.bulk("forward.ahead", AheadChunk.parser(), Empty.parser());
 
     private ForwardMethods() {}
 }

@@ -29,6 +29,7 @@ final class Intake {
     private final Replicas replicas;
     private final SampleMeters meters;
     private final FeedLists lists;
+    private final AheadChanges ahead;
     private final Appetite appetite;
     private final long maxWaitingBytes;
     private final AtomicLong waitingSnapshotBytes = new AtomicLong();
@@ -43,16 +44,23 @@ final class Intake {
         this.appetite = appetite;
         this.busyUntilNanos = environment.loop().nanoTime();
         this.maxWaitingBytes = environment.settings().bytes("sample.intake_bytes", 32 << 20);
+        this.ahead = new AheadChanges(environment.loop(), 2 * maxWaitingBytes);
     }
 
     void start() {
-        Gauge.builder("minitable.sample.intake", () -> waitingSnapshotBytes.get() + waitingCatchUpBytes.get())
-                .description("Snapshots and old segments that wait to be stored")
+        Gauge.builder(
+                        "minitable.sample.intake",
+                        () -> waitingSnapshotBytes.get() + waitingCatchUpBytes.get() + ahead.bytes())
+                .description("Snapshots, old segments and large commits that wait to be stored")
                 .baseUnit("bytes")
                 .register(environment.meters());
         environment.rpc().serve(ForwardMethods.DELIVER, live -> CompletableFuture.completedFuture(deliver(live)));
         environment.rpc().serve(ForwardMethods.CATCH_UP, this::catchUp);
         environment.rpc().serve(ForwardMethods.INSTALL, this::install);
+        environment.rpc().serve(ForwardMethods.SEND_AHEAD, chunk -> {
+            ahead.add(chunk);
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
     }
 
     boolean isCatchingUp() {
@@ -93,11 +101,14 @@ final class Intake {
         return connects;
     }
 
-    private List<Gap.Builder> apply(Segment segment, BandChanges band) {
+    private List<Gap.Builder> apply(Segment segment, BandChanges sent) {
+        BandChanges band = ahead.complete(sent).orElse(null);
+        ahead.release(sent);
         ShardReplica replica = replicas.find(segment.getShardId());
         OpenReplica open = replica == null ? null : replica.open();
         if (replica != null
                 && open != null
+                && band != null
                 && open.canTake(band)
                 && replica.admits(segment.getKeys(), segment.getLineage())) {
             try {

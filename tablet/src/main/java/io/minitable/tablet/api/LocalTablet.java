@@ -3,8 +3,11 @@ package io.minitable.tablet.api;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ClockEra;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.Lineage;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** A replica on this node that has its data. Its answers hold until the loop's next task. */
 public interface LocalTablet {
@@ -26,6 +29,20 @@ public interface LocalTablet {
 
     /** Every captured change at or below this timestamp is in the change log. It is {@link #last}, unless a part may still add one. */
     long settled();
+
+    /**
+     * How far the change log is complete from this timestamp on, but for the changes of these commits. It is {@code from} if a part may
+     * lie just above that, and it passes {@link #settled} if the parts that hold that back are all at or below {@code from}.
+     */
+    long settledAfter(long from, Set<CommitId> except);
+
+    record LargeCommit(CommitId id, long timestamp) {}
+
+    /** The commits that have so many captured changes here that they are worth sending ahead, and none of them in the change log yet. */
+    List<LargeCommit> largeCommits();
+
+    /** The first of the changes of one of the {@link #largeCommits} to these keys in the band, up to about so many bytes. */
+    ComingChanges comingChanges(CommitId commit, KeyRange keys, HashBand band, int maxBytes);
 
     /** The timestamp of the last entry. The time after it, up to {@link #last}, was closed without one. */
     long lastEntry();

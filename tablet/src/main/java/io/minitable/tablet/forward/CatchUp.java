@@ -34,14 +34,13 @@ final class CatchUp {
     private boolean running;
 
     /** The bands of one tablet, shard and sampling that are equally far behind, which share one pass over its log. */
-    private record Step(List<Feed> feeds, Feed.Source source, KeyRange keys, long from) {
+    private record Step(List<Feed> feeds, Feed.Source source, KeyRange keys, long from, long end) {
         boolean isSharedBy(Feed feed, Feed.Source itsSource, long itsFrom) {
             Feed.Id first = feeds.getFirst().id();
             return itsFrom == from
                     && feed.id().tabletId() == first.tabletId()
                     && feed.id().shardId() == first.shardId()
                     && feed.hashes().by().equals(feeds.getFirst().hashes().by())
-                    && itsSource.end() == source.end()
                     && feed.keysFromFirstAt(itsSource, from).equals(keys);
         }
 
@@ -68,11 +67,11 @@ final class CatchUp {
         TabletView view = step.source.tablet().view();
         Lineage lineage = step.source.tablet().lineage();
         ClockEra era = step.source.tablet().era();
-        long end = step.source.end();
+
         int maxBytes = size.bytes();
         context.reader()
                 .call(() -> read(view, lineage, era, step, maxBytes))
-                .thenCompose(draft -> send(draft, draft.reaches(end) ? 0 : maxBytes))
+                .thenCompose(draft -> send(draft, draft.reaches(step.end) ? 0 : maxBytes))
                 .whenComplete((_, failure) -> context.environment().loop().execute(() -> {
                     running = false;
                     if (failure != null) {
@@ -92,8 +91,12 @@ final class CatchUp {
             if (source != null) {
                 long from = feed.catchUpFrom(source).orElse(Long.MAX_VALUE);
                 if (from < (furthest == null ? Long.MAX_VALUE : furthest.from)) {
-                    furthest =
-                            new Step(new ArrayList<>(List.of(feed)), source, feed.keysFromFirstAt(source, from), from);
+                    furthest = new Step(
+                            new ArrayList<>(List.of(feed)),
+                            source,
+                            feed.keysFromFirstAt(source, from),
+                            from,
+                            source.endAfter(from));
                 } else if (furthest != null && furthest.isSharedBy(feed, source, from)) {
                     furthest.feeds.add(feed);
                 }
@@ -104,7 +107,7 @@ final class CatchUp {
 
     private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Step step, int maxBytes) {
         try (view) {
-            Changes all = view.changes(step.keys, step.hashes(), step.from, step.source.end(), maxBytes);
+            Changes all = view.changes(step.keys, step.hashes(), step.from, step.end, maxBytes);
             DeliveryDraft draft = new DeliveryDraft();
             step.feeds.forEach(feed -> draft.add(feed, within(all, feed.hashes()), lineage, era));
             return draft;

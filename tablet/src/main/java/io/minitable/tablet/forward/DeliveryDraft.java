@@ -10,6 +10,7 @@ import io.minitable.protocol.Gap;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.Segment;
+import io.minitable.protocol.SentAhead;
 import io.minitable.rpc.Messages;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
@@ -34,6 +35,11 @@ final class DeliveryDraft {
 
     /** Bands of one tablet that cover the same time share a segment. */
     void add(Feed feed, Changes changes, Lineage lineage, ClockEra era) {
+        add(feed, changes, List.of(), lineage, era);
+    }
+
+    /** The same, with further changes that the replica has been sent ahead. */
+    void add(Feed feed, Changes changes, List<SentAhead> ahead, Lineage lineage, ClockEra era) {
         KeyRange keys = changes.keys();
         Feed.Advance sent = new Feed.Advance(keys, changes.from(), changes.to());
         if (entries.isEmpty()
@@ -47,19 +53,19 @@ final class DeliveryDraft {
                     .setLineage(lineage)
                     .setEra(era));
         }
-        BandChanges built = encode(feed, changes);
+        BandChanges built = encode(feed, changes).addAllSentAhead(ahead).build();
         bytes += built.getSerializedSize();
         segments.getLast().addBands(built);
         entries.add(new Entry(feed, sent, new Place(segments.size() - 1, built.getBandId())));
     }
 
-    static BandChanges encode(Feed feed, Changes changes) {
+    static BandChanges.Builder encode(Feed feed, Changes changes) {
         BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
         changes.changes().forEach(change -> band.addChanges(encode(change)));
-        return band.build();
+        return band;
     }
 
-    private static RowChange encode(Change change) {
+    static RowChange encode(Change change) {
         RowChange.Builder message =
                 RowChange.newBuilder().setKey(change.key().toByteString()).setTimestamp(change.timestamp());
         if (change.before() != null) {

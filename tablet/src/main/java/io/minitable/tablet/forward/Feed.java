@@ -5,16 +5,24 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
 import io.minitable.protocol.Branch;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.Gap;
 import io.minitable.protocol.Lineage;
+import io.minitable.protocol.SentAhead;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.tablet.api.LocalTablet;
+import io.minitable.tablet.api.LocalTablet.LargeCommit;
 import io.minitable.tablet.api.LocalTablets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What this node believes about one replica's frontiers, for one band of one tablet. */
@@ -29,6 +37,8 @@ final class Feed {
     /** Bulk messages acknowledged since the live one was sent, of which its answer may know nothing. */
     private final List<Advance> overtaking = new ArrayList<>();
 
+    /** By large commit. */
+    private final Map<CommitId, AheadTransfer> transfers = new HashMap<>();
     /** That of the latest live message, which the replica has taken if there are frontiers. */
     private @Nullable Branch sentBranch;
 
@@ -40,9 +50,13 @@ final class Feed {
      * @param keys those that the tablet and the shard share
      * @param storedFrom a segment may start here or later
      * @param recentFrom a segment that starts here or later is read from memory
-     * @param end a segment may go up to here
      */
-    record Source(LocalTablet tablet, KeyRange keys, long storedFrom, long recentFrom, long end) {}
+    record Source(LocalTablet tablet, KeyRange keys, long storedFrom, long recentFrom) {
+        /** How far the change log can take a frontier. */
+        long endAfter(long frontier) {
+            return tablet.settledAfter(frontier, Set.of());
+        }
+    }
 
     /** Frontiers of these keys that were at {@code from} or later have reached {@code to}. */
     record Advance(KeyRange keys, long from, long to) {}
@@ -65,31 +79,58 @@ final class Feed {
         return hashes;
     }
 
-    /** Empty if the tablet has left, or has split away from the shard, or has no settled time at which it captures the band. */
+    /** Empty if the tablet has left, or has split away from the shard, or does not capture the band yet. */
     Optional<Source> source(LocalTablets tablets) {
         LocalTablet tablet = tablets.find(id.tableId, firstKeys.start());
         if (tablet == null || tablet.id() != id.tabletId || !tablet.isConfirmed()) {
             return Optional.empty();
         }
         long storedFrom = tablet.completeFrom(hashes).orElse(Long.MAX_VALUE);
-        long end = tablet.settled();
-        if (storedFrom > end) {
+        if (storedFrom > tablet.last()) {
             return Optional.empty();
         }
-        long recentFrom = Math.clamp(tablet.tailFrom(), storedFrom, end);
-        return tablet.range()
-                .intersection(firstKeys)
-                .map(keys -> new Source(tablet, keys, storedFrom, recentFrom, end));
+        long recentFrom = Math.clamp(tablet.tailFrom(), storedFrom, tablet.last());
+        return tablet.range().intersection(firstKeys).map(keys -> new Source(tablet, keys, storedFrom, recentFrom));
     }
 
     /** The lowest frontier that memory reaches back to. With none, an empty segment at the tablet's end asks for them. */
     long liveFrom(Source source) {
-        return lowestFrontier(source.keys, source.recentFrom, source.end).orElse(source.end);
+        return lowestFrontier(source.keys, source.recentFrom, source.tablet.last())
+                .orElse(source.tablet.last());
     }
 
-    /** The lowest frontier that only the stored log reaches back to. */
+    /** The lowest frontier that only the stored log reaches back to, unless a commit holds it where it is. */
     OptionalLong catchUpFrom(Source source) {
-        return lowestFrontier(source.keys, source.storedFrom, source.recentFrom);
+        OptionalLong from = lowestFrontier(source.keys, source.storedFrom, source.recentFrom);
+        return from.isPresent() && source.endAfter(from.getAsLong()) == from.getAsLong() ? OptionalLong.empty() : from;
+    }
+
+    /** The commit's transfer from the source as it is now, which may be a new one. */
+    AheadTransfer transfer(CommitId commit, Source source, RandomGenerator random) {
+        return transfers.compute(
+                commit,
+                (_, known) ->
+                        known != null && known.isOf(source) ? known : new AheadTransfer(random.nextLong(), source));
+    }
+
+    /** The commits whose changes the replica has been sent, of those that are still wholly outside the change log. */
+    List<LargeCommit> sentAhead(Source source) {
+        if (transfers.isEmpty()) {
+            return List.of();
+        }
+        List<LargeCommit> large = source.tablet.largeCommits();
+        transfers.keySet().retainAll(large.stream().map(LargeCommit::id).toList());
+        return large.stream()
+                .filter(commit -> {
+                    AheadTransfer transfer = transfers.get(commit.id());
+                    return transfer != null && transfer.isComplete() && transfer.isOf(source);
+                })
+                .toList();
+    }
+
+    /** Ends the transfer of a commit that was {@link #sentAhead}, since the replica keeps it only until a segment has named it. */
+    SentAhead name(LargeCommit commit) {
+        return Objects.requireNonNull(transfers.remove(commit.id())).name();
     }
 
     /** The source's keys from the first that has this frontier on. A timestamp that goes in chunks is taken up there. */

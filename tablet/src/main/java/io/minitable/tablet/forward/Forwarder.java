@@ -153,7 +153,12 @@ public final class Forwarder {
 
     private Link connect(NodeRef node) {
         Peer peer = new Peer(node);
-        return new Link(peer, new LiveStream(context, peer, new CatchUp(context, peer, catchUpThrottle)::advance));
+        var catchUp = new CatchUp(context, peer, catchUpThrottle);
+        var ahead = new AheadSender(context, peer);
+        return new Link(peer, new LiveStream(context, peer, () -> {
+            catchUp.advance();
+            ahead.advance();
+        }));
     }
 
     private Collection<Peer> peers() {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The feeds to one peer that are in step with it. They <em>rest</em>: the peer keeps their keys, bands, branch and era in a list, and
@@ -83,7 +84,7 @@ final class ListedFeeds {
             Member member = members.get(position);
             boolean hadEntry = member.tablet.appliedIndex() != member.appliedIndex;
             member.appliedIndex = member.tablet.appliedIndex();
-            member.sentFrontier = member.tablet.settled();
+            member.sentFrontier = member.tablet.settledAfter(member.frontier, Set.of());
             if (hadEntry || member.frontier != message.getFrom() || member.sentFrontier != message.getTo()) {
                 ListedStep.Builder step = ListedStep.newBuilder()
                         .setPosition(position)
@@ -126,7 +127,7 @@ final class ListedFeeds {
         }
         for (Feed feed : member.feeds) {
             Feed.Source source = sourceOf(member, feed).orElse(null);
-            if (source == null || !isInReach(member.frontier, source) || draftedBytes >= context.messageBytes()) {
+            if (source == null || !mayRestAt(member.frontier, source) || draftedBytes >= context.messageBytes()) {
                 return false;
             }
             Changes changes = tablet.changes(
@@ -135,7 +136,7 @@ final class ListedFeeds {
                 return false;
             }
             if (!changes.changes().isEmpty()) {
-                BandChanges band = DeliveryDraft.encode(feed, changes);
+                BandChanges band = DeliveryDraft.encode(feed, changes).build();
                 draftedBytes += band.getSerializedSize();
                 step.addBands(band);
             }
@@ -210,12 +211,14 @@ final class ListedFeeds {
 
     /** The feed's source, if the peer has one frontier for all its keys, and memory reaches back to that. */
     private Optional<Feed.Source> inStep(Feed feed) {
-        return feed.source(context.tablets()).filter(source -> isInReach(feed.onlyFrontier(source), source));
+        return feed.source(context.tablets()).filter(source -> mayRestAt(feed.onlyFrontier(source), source));
     }
 
-    private static boolean isInReach(long frontier, Feed.Source source) {
-        return Math.max(source.storedFrom(), source.tablet().tailFrom()) <= frontier
-                && frontier <= source.tablet().settled();
+    /** A feed that has a large commit to send ahead goes on by itself. */
+    private static boolean mayRestAt(long frontier, Feed.Source source) {
+        return source.recentFrom() <= frontier
+                && frontier <= source.tablet().last()
+                && source.tablet().largeCommits().isEmpty();
     }
 
     private void rest(Feed feed, Feed.Source source, DeliveryDraft draft) {

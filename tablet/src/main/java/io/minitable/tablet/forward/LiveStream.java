@@ -1,20 +1,21 @@
 package io.minitable.tablet.forward;
 
-import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.Gap;
 import io.minitable.protocol.IdleSegments;
+import io.minitable.protocol.SentAhead;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.methods.ForwardMethods;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
+import io.minitable.tablet.api.LocalTablet.LargeCommit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Sends one peer the newest segments of all its feeds, in one message a tick, read from memory. */
 final class LiveStream {
@@ -147,21 +148,29 @@ final class LiveStream {
 
     private void add(DeliveryDraft draft, Feed feed, Feed.Source source) {
         LocalTablet tablet = source.tablet();
-        Changes changes = newest(feed, source);
-        due |= !changes.reach(source.keys(), source.end());
-        draft.add(feed, changes, feed.liveSent(tablet.lineage()), tablet.era());
-    }
-
-    private Changes newest(Feed feed, Feed.Source source) {
         long from = feed.liveFrom(source);
-        if (from == source.end()) {
-            // The tail may begin later, if a commit has held the tablet back for long.
-            return Changes.none(source.keys(), from);
+        List<LargeCommit> ahead = feed.sentAhead(source);
+        long end = ahead.isEmpty()
+                ? source.endAfter(from)
+                : tablet.settledAfter(from, ahead.stream().map(LargeCommit::id).collect(Collectors.toSet()));
+        Changes changes = tablet.changes(source.keys(), feed.hashes(), from, end, context.messageBytes());
+        if (!changes.keys().equals(source.keys())) {
+            // A transfer has all the keys, so a segment of fewer cannot name it.
+            ahead = List.of();
+            changes = tablet.changes(
+                    feed.keysFromFirstAt(source, from),
+                    feed.hashes(),
+                    from,
+                    source.endAfter(from),
+                    context.messageBytes());
         }
-        Function<KeyRange, Changes> read =
-                keys -> source.tablet().changes(keys, feed.hashes(), from, source.end(), context.messageBytes());
-        Changes changes = read.apply(source.keys());
-        return changes.keys().equals(source.keys()) ? changes : read.apply(feed.keysFromFirstAt(source, from));
+        due |= !changes.reach(source.keys(), end);
+        long to = changes.to();
+        List<SentAhead> crossed = ahead.stream()
+                .filter(commit -> from < commit.timestamp() && commit.timestamp() <= to)
+                .map(feed::name)
+                .toList();
+        draft.add(feed, changes, crossed, feed.liveSent(tablet.lineage()), tablet.era());
     }
 
     private void answered(Feed feed, Feed.Advance sent, List<Gap> gaps) {

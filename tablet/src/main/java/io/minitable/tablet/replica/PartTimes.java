@@ -23,6 +23,10 @@ final class PartTimes {
 
     /** How long after its timestamp its drain begins. Until then, the feeds that have its rows cross that timestamp. */
     static long drainDelayMicros(CommitPart part) {
-        return part.capturedBytes() > LARGE_BYTES && !part.isDraining() ? CROSSING_MICROS : 0;
+        return goesAhead(part) ? CROSSING_MICROS : 0;
+    }
+
+    static boolean goesAhead(CommitPart part) {
+        return part.capturedBytes() > LARGE_BYTES && !part.isDraining();
     }
 }

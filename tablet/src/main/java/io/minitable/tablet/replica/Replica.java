@@ -8,6 +8,7 @@ import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockEra;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.GroupMembers;
@@ -26,6 +27,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.Changes;
+import io.minitable.tablet.api.ComingChanges;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.pin.ReadKeys;
@@ -42,6 +44,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -448,6 +451,26 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public long settled() {
         return tablet.settled();
+    }
+
+    @Override
+    public long settledAfter(long from, Set<CommitId> except) {
+        return tablet.settledAfter(from, except);
+    }
+
+    @Override
+    public List<LargeCommit> largeCommits() {
+        return tablet.parts().isEmpty()
+                ? List.of()
+                : tablet.parts().all().stream()
+                        .filter(part -> part.state() == CommitPart.State.COMMITTED && PartTimes.goesAhead(part))
+                        .map(part -> new LargeCommit(part.id(), part.commitTimestamp()))
+                        .toList();
+    }
+
+    @Override
+    public ComingChanges comingChanges(CommitId commit, KeyRange keys, HashBand band, int maxBytes) {
+        return tablet.comingChanges(commit, keys, band, maxBytes);
     }
 
     @Override

@@ -1,14 +1,8 @@
 package io.minitable.tablet.state;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import io.minitable.core.Key;
 import io.minitable.protocol.CommitId;
-import io.minitable.protocol.StagedRow;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.tablet.api.Change;
-import io.minitable.tablet.api.StoredRow;
-import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +62,7 @@ final class Drain {
             for (; done < share.keys().size() && bytes < ChangeWriter.BATCH_BYTES; done++) {
                 SortedKeys.Entry entry = share.keys().get(done);
                 if (part.state() == CommitPart.State.COMMITTED && PartKeys.isWritten(entry.note())) {
-                    changes.add(change(part, entry.key()));
+                    changes.add(StagedRows.change(store, tableId, capture, part.record(), entry.key()));
                     bytes += ChangeCollector.bytesOf(changes.getLast());
                 }
             }
@@ -104,21 +98,5 @@ final class Drain {
             }
         }
         return shares;
-    }
-
-    /** The key has been locked since it was staged, so its stored row is the one that the staged row was made from. */
-    private Change change(CommitPart part, Key key) {
-        byte[] stored = store.get(Space.ROWS, StagedRows.locate(tableId, key));
-        checkState(stored != null, "a locked key has no staged row");
-        StagedRow row = StagedRows.decode(stored);
-        checkState(row.getCommit().equals(part.id()), "a locked key has another commit's staged row");
-        long hash = key.hash();
-        long timestamp = part.commitTimestamp();
-        return new Change(
-                key,
-                hash,
-                timestamp,
-                capture.includes(key, hash) ? Rows.get(store, tableId, key, hash) : null,
-                row.hasValue() ? new StoredRow(key, timestamp, row.getValue().toByteArray()) : null);
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.tablet.state;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.StagedRow;
+import java.util.Iterator;
 import java.util.List;
 
 /** Some keys of a part, and their totals. Each key's note has the kind of its staged row, and the size of its change. */
@@ -67,6 +68,10 @@ final class PartKeys {
     /** In key order. */
     Iterable<SortedKeys.Entry> entries() {
         return keys;
+    }
+
+    Iterator<SortedKeys.Entry> entriesFrom(Key key) {
+        return keys.from(key);
     }
 
     int stagedCount() {

@@ -94,9 +94,17 @@ public final class Parts {
 
     /** The lowest timestamp that a captured change may have which is not in the change log, or {@code Long.MAX_VALUE}. */
     long capturedFrom() {
+        return capturedAfter(0, Set.of());
+    }
+
+    /** The same, but for these commits, and for those that are known to lie at or below a timestamp. */
+    long capturedAfter(long timestamp, Set<CommitId> except) {
         long lowest = Long.MAX_VALUE;
         for (CommitPart part : byId.values()) {
-            lowest = part.hasCapturedRows() ? Math.min(lowest, part.earliest()) : lowest;
+            boolean isPast = part.state() == CommitPart.State.COMMITTED && part.commitTimestamp() <= timestamp;
+            if (part.hasCapturedRows() && !isPast && !except.contains(part.id())) {
+                lowest = Math.min(lowest, part.earliest());
+            }
         }
         return lowest;
     }

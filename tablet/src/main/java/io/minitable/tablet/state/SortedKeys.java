@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted map from keys to small notes, which takes little more memory than their bytes, since a commit may lock millions. A {@code TreeMap}
@@ -45,21 +44,8 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
     }
 
     boolean overlaps(KeyRange range) {
-        Key first = ceiling(range.start());
-        return first != null && range.contains(first);
-    }
-
-    private @Nullable Key ceiling(Key key) {
-        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
-        if (filed != null) {
-            int found = filed.getValue().search(key);
-            int index = found < 0 ? -found - 1 : found;
-            if (index < filed.getValue().count) {
-                return filed.getValue().key(index);
-            }
-        }
-        Map.Entry<Key, Leaf> next = leaves.higherEntry(key);
-        return next == null ? null : next.getValue().key(0);
+        Iterator<Entry> rest = from(range.start());
+        return rest.hasNext() && range.contains(rest.next().key());
     }
 
     /** Returns the note that it replaces, or {@link #ABSENT}. */
@@ -125,10 +111,18 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
 
     @Override
     public Iterator<Entry> iterator() {
-        Iterator<Leaf> rest = leaves.values().iterator();
+        return from(Key.EMPTY);
+    }
+
+    /** The entries from this key on. */
+    Iterator<Entry> from(Key key) {
+        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
+        Leaf first = filed == null ? new Leaf() : filed.getValue();
+        int found = first.search(key);
+        Iterator<Leaf> rest = leaves.tailMap(key, false).values().iterator();
         return new Iterator<>() {
-            private Leaf leaf = new Leaf();
-            private int index;
+            private Leaf leaf = first;
+            private int index = found < 0 ? -found - 1 : found;
 
             @Override
             public boolean hasNext() {

@@ -1,9 +1,16 @@
 package io.minitable.tablet.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.PartRecord;
 import io.minitable.protocol.StagedRow;
+import io.minitable.tablet.api.Change;
+import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.StoreReader;
 
 /**
  * How the rows of parts lie in the store: under their table and their key, in a stratum that no reader of {@link Rows} looks at. A key
@@ -25,6 +32,22 @@ public final class StagedRows {
     /** Whether a key of the rows' space is that of a staged row. */
     public static boolean isStaged(byte[] storeKey) {
         return Rows.stratumOf(storeKey) == STRATUM;
+    }
+
+    /** What a committed part does to a key that it writes. That has been locked since it was staged, so its row is the one that was replaced. */
+    static Change change(StoreReader store, long tableId, Capture capture, PartRecord part, Key key) {
+        byte[] stored = store.get(Space.ROWS, locate(tableId, key));
+        checkState(stored != null, "a locked key has no staged row");
+        StagedRow row = decode(stored);
+        checkState(row.getCommit().equals(part.getCommit()), "a locked key has another commit's staged row");
+        long hash = key.hash();
+        long timestamp = part.getOutcome().getCommitTimestamp();
+        return new Change(
+                key,
+                hash,
+                timestamp,
+                capture.includes(key, hash) ? Rows.get(store, tableId, key, hash) : null,
+                row.hasValue() ? new StoredRow(key, timestamp, row.getValue().toByteArray()) : null);
     }
 
     static StagedRow decode(byte[] stored) {

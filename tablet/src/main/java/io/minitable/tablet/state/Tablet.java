@@ -9,6 +9,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Branch;
 import io.minitable.protocol.ClockEra;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.TabletCommand;
@@ -22,6 +23,7 @@ import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.MergedLineages;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
+import io.minitable.tablet.api.ComingChanges;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
@@ -31,8 +33,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -570,6 +574,17 @@ public final class Tablet {
     /** Every captured change at or below this time is in the change log. It is {@link #last}, unless a commit holds it back. */
     public long settled() {
         return parts.isEmpty() ? last() : Math.min(last(), parts.capturedFrom() - 1);
+    }
+
+    /** As {@link io.minitable.tablet.api.LocalTablet#settledAfter}. */
+    public long settledAfter(long from, Set<CommitId> except) {
+        return parts.isEmpty() ? last() : Math.min(last(), Math.max(from, parts.capturedAfter(from, except) - 1));
+    }
+
+    /** The first of the changes that a committed part has yet to make to these keys, in the band. */
+    public ComingChanges comingChanges(CommitId commit, KeyRange keys, HashBand band, int maxBytes) {
+        return new UndrainedChanges(
+                store, tableId(), capture, Objects.requireNonNull(parts.get(commit)), keys, band, maxBytes);
     }
 
     public Parts parts() {
