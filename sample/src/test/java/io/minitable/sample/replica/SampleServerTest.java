@@ -16,6 +16,7 @@ import io.minitable.core.Sample;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.AheadChunk;
 import io.minitable.protocol.BandChanges;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.Branch;
@@ -29,6 +30,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.Segment;
+import io.minitable.protocol.SentAhead;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.SnapshotChunk;
@@ -132,6 +134,26 @@ class SampleServerTest {
 
         assertThat(gaps).extracting(Gap::getFrontier).containsExactly(seconds(100));
         assertFails(SqlState.UNAVAILABLE, () -> read(105));
+    }
+
+    @Test
+    void aSegmentThatNamesChangesSentAheadIsTakenOnlyWithAllOfThem() {
+        BandChanges.Builder naming = BandChanges.newBuilder()
+                .addSentAhead(SentAhead.newBuilder().setTransferId(9).setChunkCount(2));
+        RowChange committed = change(row(90, "first"), 105, "second");
+        assertThat(deliver(100, 110, naming)).extracting(Gap::getDeclined).containsExactly(true);
+        sendAhead(0);
+        assertThat(deliver(100, 110, naming)).extracting(Gap::getDeclined).containsExactly(true);
+        assertFails(SqlState.UNAVAILABLE, () -> sendAhead(1, committed));
+
+        sendAhead(0);
+        sendAhead(1, committed);
+        sendAhead(1, committed);
+        assertThat(deliver(100, 104)).isEmpty();
+        assertThat(deliver(104, 110, naming)).isEmpty();
+
+        assertThat(read(104)).containsExactly(row(90, "first"));
+        assertThat(read(105)).containsExactly(row(105, "second"));
     }
 
     @Test
@@ -373,14 +395,27 @@ class SampleServerTest {
         return others.rpc().call("sample", ForwardMethods.INSTALL, chunk, SECOND);
     }
 
+    private void sendAhead(int index, RowChange... changes) {
+        AheadChunk chunk = AheadChunk.newBuilder()
+                .setTransferId(9)
+                .setIndex(index)
+                .addAllChanges(List.of(changes))
+                .build();
+        world.await(others.rpc().call("sample", ForwardMethods.SEND_AHEAD, chunk, SECOND));
+    }
+
     private List<Gap> deliver(long from, long to, RowChange... changes) {
+        return deliver(from, to, BandChanges.newBuilder().addAllChanges(List.of(changes)));
+    }
+
+    private List<Gap> deliver(long from, long to, BandChanges.Builder band) {
         Delivery delivery = Delivery.newBuilder()
                 .addSegments(Segment.newBuilder()
                         .setShardId(SHARD)
                         .setFrom(seconds(from))
                         .setTo(seconds(to))
                         .setLineage(Lineages.of(branches, seconds(to)))
-                        .addBands(BandChanges.newBuilder().setBandId(BAND).addAllChanges(List.of(changes))))
+                        .addBands(band.setBandId(BAND)))
                 .build();
         return world.await(others.rpc().call("sample", ForwardMethods.DELIVER, delivery, SECOND))
                 .getGapsList();
