@@ -98,6 +98,10 @@ public final class BlockCommand implements CommitHome {
 
     /** Once the commit has succeeded: the notice of its command, or the 40003 which says that some node has yet to follow it. */
     public synchronized CompletableFuture<String> notice() {
-        return request;
+        return request.exceptionally(failure -> {
+            throw SqlState.OUTCOME_UNKNOWN.error(
+                    "all of the commit has taken effect, but some nodes may not show it yet: "
+                            + MinitableException.from(failure).getMessage());
+        });
     }
 }

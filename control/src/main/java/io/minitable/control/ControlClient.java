@@ -463,7 +463,8 @@ public final class ControlClient {
                 .addAllBy(List.of(by));
     }
 
-    private CompletableFuture<String> change(CatalogChange.Builder change) {
+    /** Makes a change that the caller has put together. */
+    public CompletableFuture<String> change(CatalogChange.Builder change) {
         return operate(OperationRequest.newBuilder().setChangeCatalog(change.mergeFrom(conditions)));
     }
 

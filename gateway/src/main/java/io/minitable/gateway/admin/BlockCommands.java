@@ -7,14 +7,12 @@ import io.minitable.core.TableSchema;
 import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.syntax.Errors;
 import java.util.List;
-import java.util.Optional;
 
-/** One CREATE TABLE, DROP TABLE, TRUNCATE or ADD COLUMN in a buffered block. It is checked now, and goes to the controllers at the commit. */
+/** One change to a table or a view in a block. It is checked now, and goes to the controllers at the commit. */
 final class BlockCommands {
     private final StatementContext context;
     private final HeldDefinitions held;
@@ -30,12 +28,7 @@ final class BlockCommands {
     void create(CreateTable creation, boolean ifNotExists) {
         String name = creation.getName();
         if (!catalog.hasRelation(name)) {
-            TableDescriptor table = TableDescriptor.newBuilder()
-                    .setName(name)
-                    .setSchema(creation.getSchema())
-                    .setOwner(context.session().asOwner())
-                    .build();
-            held.putEmpty(catalog, table, Optional.of(creation));
+            hold(CatalogChange.newBuilder().setCreateTable(creation));
             held.noteCalls(creation, CallingDefault.callsOf(creation, context.namespace()));
         } else {
             refuseOrSkip(context, name, ifNotExists);
@@ -74,18 +67,22 @@ final class BlockCommands {
     }
 
     void truncate(String name) {
-        held.putEmpty(catalog, catalog.requireTable(name).descriptor(), Optional.empty());
+        hold(CatalogChange.newBuilder()
+                .setTruncateTable(catalog.requireTable(name).name()));
     }
 
-    void drop(String name, boolean ifExists) {
+    /** Views that are made over the table later fail the commit, unless some were dropped with it. */
+    void drop(String name, boolean ifExists, boolean cascade) {
         if (ifExists && !catalog.hasRelation(name)) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");
-            return;
+        } else if (cascade && !catalog.views().readersOf(name).isEmpty()) {
+            hold(CatalogChange.newBuilder().setDropTableAndViews(name));
+        } else {
+            hold(CatalogChange.newBuilder().setDropTable(name));
         }
-        if (!catalog.views().readersOf(catalog.requireTable(name).name()).isEmpty()) {
-            throw Errors.unsupported(
-                    "dropping a table that has views inside a transaction block", "Use autocommit, and CASCADE.");
-        }
-        held.remove(catalog, name);
+    }
+
+    void hold(CatalogChange.Builder change) {
+        held.add(change.build(), catalog, context.session().asOwner());
     }
 }

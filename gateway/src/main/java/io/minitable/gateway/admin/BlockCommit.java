@@ -8,72 +8,102 @@ import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.HeldDefinitions;
-import io.minitable.gateway.statement.HeldDefinitions.Definition;
+import io.minitable.gateway.statement.HeldDefinitions.Step;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldCommit;
 import io.minitable.protocol.CreateTable;
-import io.minitable.protocol.PlannedTables;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Table;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * The commit of a block. It checks the block's definitions and rights, and then commits its rows atomically. Until an upgrade from 0.5 is
- * finished there are no atomic commits, and only a block that {@link RowByRowCommit} takes can be committed.
+ * The commit of a block. It checks that the block's tables and rights are still what its statements saw, and then commits its definitions
+ * and rows atomically. Until an upgrade from 0.5 is finished there are no atomic commits, and only a block that {@link RowByRowCommit} takes
+ * can be committed.
  */
 public final class BlockCommit {
-    private final HeldBlock block;
     private final StatementContext context;
-    private final Controllers controllers;
-    private final Map<Long, Written> due;
-    private final List<TableChange> changes = new ArrayList<>();
+    private final HeldDefinitions definitions;
+    private final List<Step> steps;
+    private final Collection<Written> due;
+
+    /** By id, the stored tables that the block uses, each with the name that it had before the block. */
+    private final Map<Long, String> formerNames = new HashMap<>();
 
     private BlockCommit(HeldBlock block, StatementContext context) {
-        this.block = block;
         this.context = context;
-        this.controllers = context.services().controllers();
-        this.due = block.due();
+        this.definitions = block.definitions();
+        this.steps = definitions.steps();
+        this.due = block.due().values();
+        steps.forEach(step -> formerNames.putIfAbsent(step.tableId(), step.name()));
+        due.forEach(written ->
+                formerNames.putIfAbsent(written.table().id(), written.table().name()));
+        formerNames.keySet().removeIf(id -> id == 0 || HeldDefinitions.isHeld(id));
     }
 
     /** The context must be outside any block. */
     public static void run(HeldBlock block, StatementContext context) {
         context.markUnrepeatable();
+        context.session().require(block.needed(), "COMMIT");
         var commit = new BlockCommit(block, context);
-        commit.check();
         try {
-            commit.write();
+            commit.write(commit.checkedCatalog());
         } catch (MinitableException failure) {
             // The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does.
             throw failure.is(SqlState.UNDEFINED_TABLE) ? TableChange.changedMeanwhile(commit.lostTable()) : failure;
         }
     }
 
-    private void check() {
-        context.session().require(block.needed(), "COMMIT");
-        List<Definition> definitions = block.definitions().net();
-        checkDefinitions(
-                definitions,
-                definitions.isEmpty()
-                        ? controllers.currentCatalog(context.cancellation())
-                        : context.confirmedCatalog());
-        List<CreateTable> created =
-                definitions.stream().flatMap(each -> each.creation().stream()).toList();
-        context.session()
-                .temporaries()
-                .requireRoomFor(created.stream().map(CreateTable::getName).toList());
-        checkRoom(created);
+    private Catalog checkedCatalog() {
+        Controllers controllers = context.services().controllers();
+        Catalog now = steps.isEmpty() ? controllers.currentCatalog(context.cancellation()) : context.confirmedCatalog();
+        formerNames.forEach((id, name) -> {
+            controllers.requireOutcomesIn(now, name, context.cancellation());
+            if (now.table(name).filter(table -> table.id() == id).isEmpty()) {
+                throw TableChange.changedMeanwhile(name);
+            }
+        });
+        for (Written written : due) {
+            Table.Stored table = written.table();
+            now.table(definitions.storedIdOf(table.id()))
+                    .filter(stored -> !Messages.of(stored.schema()).equals(Messages.of(table.schema())))
+                    .ifPresent(altered -> {
+                        throw TableChange.changedMeanwhile(altered.name());
+                    });
+        }
+        requireSameCalls(now);
+        context.session().temporaries().requireRoomFor(definitions.tableNames());
+        return now;
     }
 
-    private void write() {
-        if (!context.session().transaction().commitsAtomically() && RowByRowCommit.takes(changes, due.values())) {
+    private void requireSameCalls(Catalog now) {
+        var names = new SessionNamespace(context.services(), context.session(), now, context.cancellation());
+        for (Step step : steps) {
+            CreateTable creation = step.change().getCreateTable();
+            if (step.change().hasCreateTable()
+                    && !CallingDefault.callsOf(creation, names).equals(definitions.callsOf(creation))) {
+                throw SqlState.SERIALIZATION_FAILURE.error(
+                        "a function that a default of \"" + creation.getName()
+                                + "\" calls was dropped or overloaded while this block was open",
+                        "Run the transaction again.");
+            }
+        }
+    }
+
+    private void write(Catalog now) {
+        boolean isOneCommand = due.isEmpty() && steps.size() == 1;
+        if ((isOneCommand || !context.session().transaction().commitsAtomically())
+                && RowByRowCommit.takes(steps, due)) {
             RowByRowCommit.run(
-                    context, changes.stream().findFirst(), due.values().stream().findFirst());
+                    context, TableChange.of(steps, now, context), due.stream().findFirst());
             return;
         }
         if (!Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version())) {
@@ -81,99 +111,52 @@ public final class BlockCommit {
                     "until the upgrade is finished, a block can change only one table, and delete none of its rows",
                     "Nothing was written. CALL minitable.finish_upgrade(), or use autocommit.");
         }
-        changes.stream().filter(change -> !change.erases()).forEach(this::carryOut);
-        long _ = HeldCommit.commit(
-                context,
-                due.values().stream()
-                        .filter(written ->
-                                !HeldDefinitions.isHeld(written.table().id()))
-                        .map(HeldCommit.Target::of)
-                        .toList(),
-                null);
-        changes.stream().filter(TableChange::erases).forEach(this::carryOut);
+        if (steps.isEmpty()) {
+            long _ = HeldCommit.commit(
+                    context, due.stream().map(HeldCommit.Target::of).toList(), null);
+            return;
+        }
+        requireNoRowsBesideSwap(now);
+        try (var hidden = new HiddenTables(context)) {
+            var commit = new DefinitionsCommit(context, definitions, due, hidden);
+            commit.prepare(now);
+            // From here on the hidden tables keep those functions from being changed.
+            requireSameCalls(context.services().cluster().catalog());
+            commit.commit();
+        }
     }
 
-    private void carryOut(TableChange change) {
-        RowByRowCommit.run(
-                context,
-                Optional.of(change),
-                due.values().stream()
-                        .filter(written -> change.makes(written.table().id()))
-                        .findFirst());
+    /**
+     * A table that has only lost its name goes on serving statements that were bound before. If the name has passed to another, they would
+     * read the old one beside the block's rows in a third.
+     */
+    private void requireNoRowsBesideSwap(Catalog now) {
+        Catalog after = definitions.applyTo(now);
+        boolean swaps = formerNames.entrySet().stream()
+                .filter(former -> !TemporaryName.is(former.getValue()) && after.hasRelation(former.getValue()))
+                .anyMatch(former -> after.table(former.getKey())
+                        .filter(table -> !table.name().equals(former.getValue()))
+                        .isPresent());
+        if (swaps
+                && due.stream()
+                        .anyMatch(written ->
+                                !HeldDefinitions.isHeld(written.table().id()))) {
+            throw Errors.unsupported(
+                    "a block that gives a renamed table's name to another, and also writes to a table that it has not made",
+                    "Nothing was written. Drop the old table instead of renaming it, or commit the rows separately.");
+        }
     }
 
     /** The name of a table that has gone during the commit. */
     private String lostTable() {
         Catalog now = context.confirmedCatalog();
         return Stream.concat(
-                        due.values().stream()
-                                .map(Written::table)
+                        formerNames.entrySet().stream()
                                 .sorted(Comparator.comparing(
-                                        table -> now.table(table.id()).isPresent()))
-                                .map(Table.Stored::name),
-                        changes.stream().map(change -> change.definition().name()))
+                                        former -> now.table(former.getKey()).isPresent()))
+                                .map(Map.Entry::getValue),
+                        steps.stream().map(Step::name))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private void checkDefinitions(List<Definition> definitions, Catalog now) {
-
-        definitions.forEach(definition -> changes.add(TableChange.checked(definition, now, context)));
-        definitions.forEach(definition -> definition.creation().ifPresent(creation -> requireSameCalls(creation, now)));
-        for (Written written : due.values()) {
-            Table.Stored table = written.table();
-            controllers.requireOutcomesIn(now, table.name(), context.cancellation());
-            if (!HeldDefinitions.isHeld(table.id())) {
-                requireUnchanged(table, table.id(), now);
-            } else if (makerOf(table).definition().creation().isEmpty()) {
-                requireUnchanged(table, makerOf(table).definition().formerId(), now);
-            }
-        }
-    }
-
-    private void requireSameCalls(CreateTable creation, Catalog now) {
-        var names = new SessionNamespace(context.services(), context.session(), now, context.cancellation());
-        if (!CallingDefault.callsOf(creation, names).equals(block.definitions().callsOf(creation))) {
-            throw SqlState.SERIALIZATION_FAILURE.error(
-                    "a function that a default of \"" + creation.getName()
-                            + "\" calls was dropped or overloaded while this block was open",
-                    "Run the transaction again.");
-        }
-    }
-
-    private static void requireUnchanged(Table.Stored table, long id, Catalog now) {
-        if (TableChange.idByName(now, table.name(), table.schema()) != id) {
-            throw TableChange.changedMeanwhile(table.name());
-        }
-    }
-
-    private TableChange makerOf(Table.Stored table) {
-        return changes.stream()
-                .filter(change -> change.makes(table.id()))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private void checkRoom(List<CreateTable> created) {
-        PlannedTables planned = PlannedTables.newBuilder()
-                .addAllCreated(created)
-                .addAllReplacedIds(changes.stream()
-                        .filter(TableChange::replaces)
-                        .map(change -> change.definition().formerId())
-                        .toList())
-                .build();
-        if (planned.equals(PlannedTables.getDefaultInstance())) {
-            return;
-        }
-        CompletableFuture<String> answer = controllers.commands().checkRoom(planned);
-        try {
-            var _ = context.cancellation().await(answer);
-        } catch (MinitableException failure) {
-            answer.cancel(false);
-            throw failure.is(SqlState.OUTCOME_UNKNOWN)
-                    ? SqlState.UNAVAILABLE.error(
-                            "the controllers cannot be reached", "Nothing was done. Run the transaction again.")
-                    : failure;
-        }
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.gateway.admin;
 import io.minitable.control.ControlClient;
 import io.minitable.core.ArrayText;
 import io.minitable.core.Column;
+import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -10,7 +11,11 @@ import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.CreateView;
+import io.minitable.protocol.DropViews;
+import io.minitable.protocol.Rename;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.TemporaryName;
@@ -64,12 +69,13 @@ public final class Definitions {
                         : tables.command("ALTER TABLE", action);
             }
             case Statement.Rename rename ->
-                tables.command(
+                tables.holdableOnceUpgraded(
                         rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE",
                         () -> context.tableInCatalog(rename.relation(), rename.ifExists())
                                 .ifPresent(name -> tables.rename(rename, name)));
-            case Statement.CreateView create -> tables.command("CREATE VIEW", () -> tables.createView(create));
-            case Statement.DropView drop -> tables.command("DROP VIEW", () -> tables.dropViews(drop));
+            case Statement.CreateView create ->
+                tables.holdableOnceUpgraded("CREATE VIEW", () -> tables.createView(create));
+            case Statement.DropView drop -> tables.holdableOnceUpgraded("DROP VIEW", () -> tables.dropViews(drop));
             case Statement.CreateFunction create ->
                 tables.command("CREATE FUNCTION", () -> new Functions(context).create(create));
             case Statement.DropFunction drop ->
@@ -102,6 +108,12 @@ public final class Definitions {
         });
     }
 
+    private Plan holdableOnceUpgraded(String tag, Runnable action) {
+        return Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version())
+                ? holdable(tag, action)
+                : command(tag, action);
+    }
+
     private Plan holdable(String tag, Runnable action) {
         return Plan.command(tag, () -> {
             context.session().requireMayWrite(rights.used(), tag);
@@ -125,7 +137,7 @@ public final class Definitions {
         long _ = create(name, schema, splits, create.ifNotExists());
     }
 
-    /** Returns the new table's id, or 0 if it is only held, was skipped, or the controllers do not tell. */
+    /** Returns the new table's id, or 0 if it is only held, or was skipped. */
     long create(String name, TableSchema schema, Map<String, List<Key>> splits, boolean ifNotExists) {
         CreateTable creation = ControlClient.creation(
                 name,
@@ -185,35 +197,44 @@ public final class Definitions {
     private void drop(Statement.DropTable drop) {
         List<String> names = tables(drop.tables(), !drop.ifExists());
         FormerViews.recordLiterals(context, names);
-        if (context.isInBlock()) {
-            names.forEach(name -> new BlockCommands(context).drop(name, drop.ifExists()));
-            return;
-        }
-        Catalog before = drop.cascade() || names.size() > 1 ? context.newestCatalog() : Catalog.EMPTY;
+        Catalog before = context.isInBlock()
+                ? context.confirmedCatalog()
+                : drop.cascade() || names.size() > 1 ? context.newestCatalog() : Catalog.EMPTY;
         if (!drop.cascade()) {
             names.forEach(
                     name -> Views.requireUnread("table " + name, before.views().readersOf(name)));
-        } else if (names.size() > 1) {
+        } else if (names.size() > 1 || context.isInBlock()) {
             before.views().withReaders(names).forEach(rights::requireOwned);
         }
-        for (String name : names) {
-            context.awaitChange(
-                    drop.cascade() ? controllers.dropTableAndViews(name) : controllers.dropTable(name),
-                    SqlState.UNDEFINED_TABLE,
-                    drop.ifExists());
-            context.session().temporaries().remove(name);
+        if (context.isInBlock()) {
+            names.forEach(name -> new BlockCommands(context).drop(name, drop.ifExists(), drop.cascade()));
+        } else if (erasesTogether(names)) {
+            new Erasures(context, names).drop(drop.ifExists(), drop.cascade());
+        } else {
+            for (String name : names) {
+                context.awaitChange(
+                        drop.cascade() ? controllers.dropTableAndViews(name) : controllers.dropTable(name),
+                        SqlState.UNDEFINED_TABLE,
+                        drop.ifExists());
+                context.session().temporaries().remove(name);
+            }
         }
         noteCascade(before.views().withReaders(names), names);
     }
 
     private void truncate(Statement.Truncate truncate) {
-        for (String name : tables(truncate.tables(), true)) {
-            if (context.isInBlock()) {
-                new BlockCommands(context).truncate(name);
-            } else {
-                context.awaitChange(controllers.truncateTable(name));
-            }
+        List<String> names = tables(truncate.tables(), true);
+        if (context.isInBlock()) {
+            names.forEach(name -> new BlockCommands(context).truncate(name));
+        } else if (erasesTogether(names)) {
+            new Erasures(context, names).truncate();
+        } else {
+            names.forEach(name -> context.awaitChange(controllers.truncateTable(name)));
         }
+    }
+
+    private boolean erasesTogether(List<String> names) {
+        return names.size() > 1 && context.session().transaction().commitsAtomically();
     }
 
     private List<String> names(List<Name> relations, boolean mustExist) {
@@ -275,8 +296,15 @@ public final class Definitions {
         } else if (!rename.ifExists() || !skipsMissing(catalog, name)) {
             String newName = context.tableToCreate(
                     new Name(TemporaryName.is(name) ? Name.TEMPORARY : Schema.PUBLIC.sqlName(), rename.newName()));
-            context.session().temporaries().add(newName, () -> context.awaitChange(controllers.rename(name, newName)));
-            context.session().temporaries().remove(name);
+            CatalogChange.Builder change = CatalogChange.newBuilder()
+                    .setRename(Rename.newBuilder().setName(name).setNewName(newName));
+            if (context.isInBlock()) {
+                rights.requireMayCreate(newName);
+                make(change);
+            } else {
+                context.session().temporaries().add(newName, () -> make(change));
+                context.session().temporaries().remove(name);
+            }
         }
     }
 
@@ -293,7 +321,11 @@ public final class Definitions {
                 throw Errors.unsupported("a view over the temporary table \"" + source.getName() + "\"");
             }
         }
-        context.awaitChange(controllers.createView(view, create.replace()));
+        if (create.replace() && context.isInBlock()) {
+            var _ = rights.requireOwned(view.getName());
+        }
+        make(CatalogChange.newBuilder()
+                .setCreateView(CreateView.newBuilder().setView(view).setReplace(create.replace())));
     }
 
     private void dropViews(Statement.DropView drop) {
@@ -302,8 +334,18 @@ public final class Definitions {
                 .filter(name -> !drop.ifExists() || !skipsMissing(catalog, name))
                 .toList();
         FormerViews.recordLiterals(context, names);
-        context.awaitChange(controllers.dropViews(names, drop.cascade()));
+        make(CatalogChange.newBuilder()
+                .setDropViews(DropViews.newBuilder().addAllNames(names).setCascade(drop.cascade())));
         noteCascade(catalog.views().withReaders(names), names);
+    }
+
+    /** Has the controllers make the change, or holds it until the block's commit. */
+    private void make(CatalogChange.Builder change) {
+        if (context.isInBlock()) {
+            new BlockCommands(context).hold(change);
+        } else {
+            context.awaitChange(controllers.change(change));
+        }
     }
 
     private boolean skipsMissing(Catalog catalog, String name) {

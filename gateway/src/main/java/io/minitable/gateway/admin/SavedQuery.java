@@ -1,6 +1,7 @@
 package io.minitable.gateway.admin;
 
 import com.google.common.collect.Iterables;
+import io.minitable.control.ControlClient;
 import io.minitable.core.Column;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
@@ -8,7 +9,9 @@ import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.statement.ResultColumns;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.write.NewRows;
+import io.minitable.protocol.BlockChange;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
@@ -24,7 +27,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** CREATE TABLE AS. The table is made once the query has given all its rows, so a query that fails leaves none. */
+/** CREATE TABLE AS. The table is made once the query has given all its rows, and gets its name only together with them. */
 final class SavedQuery {
     private final StatementContext context;
     private final Statement.CreateTableAs create;
@@ -78,11 +81,34 @@ final class SavedQuery {
     }
 
     private String save(String name, TableSchema schema, NewRows rows) {
+        if (!context.isInBlock() && context.session().transaction().commitsAtomically() && rows.count() > 0) {
+            commitWithTable(name, schema, rows);
+            return "SELECT " + rows.count();
+        }
         long toldId = new Definitions(context).create(name, schema, Map.of(), false);
         long id = toldId != 0 ? toldId : TableChange.idByName(context.confirmedCatalog(), name, schema);
         return create.withData()
                 ? "SELECT " + rows.writeTo(new Table.Stored(create.table().name(), id, schema))
                 : "CREATE TABLE AS";
+    }
+
+    private void commitWithTable(String name, TableSchema schema, NewRows rows) {
+        context.markUnrepeatable();
+        TemporaryTables.OfSession temporaries = context.session().temporaries();
+        if (context.session().isChargedFor(name)) {
+            temporaries.charge(rows.sizeBytes());
+        }
+        try (var hidden = new HiddenTables(context)) {
+            temporaries.add(name, () -> {
+                HiddenTables.Hidden table = hidden.create(ControlClient.creation(name, schema, List.of(), List.of()));
+                DefinitionsCommit.decide(
+                        context,
+                        BlockChange.newBuilder()
+                                .addSteps(DefinitionsCommit.naming(table, name))
+                                .build(),
+                        home -> rows.commitTo(new Table.Stored(name, table.id(), schema), home));
+            });
+        }
     }
 
     private List<SavedColumn> columns() {

@@ -4,72 +4,95 @@ import io.minitable.control.ControlClient;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.statement.HeldDefinitions.Definition;
+import io.minitable.gateway.statement.HeldDefinitions.Step;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.PlannedTables;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What a buffered block's commit does to one name: it creates, truncates or drops a table, or drops one and creates another.
+ * What the steps of a block come to, if all are on one name: it creates, truncates or drops a table, or drops one and creates another. This
+ * is how a {@link RowByRowCommit} makes them, with one ordinary command after another.
  *
  * @param former the table that has the name now. Commands are refused once it has changed.
+ * @param leavesTable whether the name has a table afterwards
+ * @param creation what makes that table, unless it is the former one, truncated
  */
-record TableChange(Definition definition, Optional<Catalog.Table> former) {
-    /** Fails if the catalog shows that the change would be refused, or would meet another table than its statements did. */
-    static TableChange checked(Definition definition, Catalog now, StatementContext context) {
-        String name = definition.name();
-        var change = new TableChange(definition, now.table(name));
-        if (change.former.map(Catalog.Table::id).orElse(0L) != definition.formerId()
+record TableChange(String name, Optional<Catalog.Table> former, boolean leavesTable, Optional<CreateTable> creation) {
+    /** Empty if the steps come to nothing. Fails if the catalog shows that the change would be refused. */
+    static Optional<TableChange> of(List<Step> steps, Catalog now, StatementContext context) {
+        if (steps.isEmpty()
+                || (steps.getFirst().tableId() == 0 && steps.getLast().made().isEmpty())) {
+            return Optional.empty();
+        }
+        String name = steps.getFirst().name();
+        boolean leavesTable = steps.getLast().made().isPresent();
+        var change = new TableChange(
+                name,
+                now.table(name),
+                leavesTable,
+                steps.reversed().stream()
+                        .map(Step::change)
+                        .filter(step -> leavesTable && step.hasCreateTable())
+                        .map(CatalogChange::getCreateTable)
+                        .findFirst());
+        if (change.former.map(Catalog.Table::id).orElse(0L) != steps.getFirst().tableId()
                 || now.views().named(name).isPresent()
                 || (!change.truncates() && !now.views().readersOf(name).isEmpty())) {
             throw changedMeanwhile(name);
         }
         var rights = new Rights(context);
         change.former.ifPresent(_ -> rights.requireOwned(name));
-        definition.creation().ifPresent(_ -> rights.requireMayCreate(name));
-        return change;
+        change.creation.ifPresent(_ -> rights.requireMayCreate(name));
+        return Optional.of(change);
     }
 
     private boolean truncates() {
-        return definition.after().isPresent() && definition.creation().isEmpty();
-    }
-
-    boolean erases() {
-        return former.isPresent();
+        return leavesTable && creation.isEmpty();
     }
 
     boolean replaces() {
-        return erases() && definition.after().isPresent();
+        return former.isPresent() && leavesTable;
     }
 
-    /** Whether it makes the table that the block knows by this id. */
-    boolean makes(long heldId) {
-        return definition.after().filter(table -> table.getId() == heldId).isPresent();
+    /** Meets the obstacles that the new table would, before the old one is erased. */
+    void checkRoom(StatementContext context) {
+        PlannedTables.Builder planned =
+                PlannedTables.newBuilder().addReplacedIds(former.orElseThrow().id());
+        creation.ifPresent(planned::addCreated);
+        CompletableFuture<String> answer =
+                context.services().controllers().commands().checkRoom(planned.build());
+        try {
+            var _ = context.cancellation().await(answer);
+        } catch (MinitableException failure) {
+            answer.cancel(false);
+            throw failure.is(SqlState.OUTCOME_UNKNOWN)
+                    ? SqlState.UNAVAILABLE.error(
+                            "the controllers cannot be reached", "Nothing was done. Run the transaction again.")
+                    : failure;
+        }
     }
 
-    /** Returns the id of the table that it has given the name to, or 0. */
+    /** Returns the id of the table that it has given the name to, if there is one. */
     long carryOut(StatementContext context) {
-        String name = definition.name();
         var id = new AtomicLong();
         ControlClient controllers = new Rights(context).controllers().tellingIds(id::set);
-        erase(context, controllers);
-        if (definition.after().isEmpty()) {
-            context.session().temporaries().remove(name);
-            return 0;
-        }
-        definition
-                .creation()
-                .ifPresent(table -> context.session()
-                        .temporaries()
-                        .add(name, () -> context.awaitChange(controllers.createTable(table))));
-        return id.get() != 0
-                ? id.get()
-                : idByName(
-                        context.services().cluster().catalog(),
-                        name,
-                        Messages.schema(definition.after().get().getSchema()));
+        context.session().temporaries().change(Map.of(name, leavesTable), () -> {
+            erase(context, controllers);
+            try {
+                creation.ifPresent(table -> context.awaitChange(controllers.createTable(table)));
+            } catch (MinitableException failure) {
+                throw failure.is(SqlState.DUPLICATE_TABLE) ? changedMeanwhile(name) : failure;
+            }
+        });
+        return id.get();
     }
 
     /** Carries it out by giving the name to a table that has its new rows already. */
@@ -78,12 +101,7 @@ record TableChange(Definition definition, Optional<Catalog.Table> former) {
     }
 
     private void erase(StatementContext context, ControlClient controllers) {
-        String name = definition.name();
         former.ifPresent(table -> {
-            // Controllers that know no ids yet do not check this.
-            if (idByName(context.services().cluster().catalog(), name, table.schema()) != table.id()) {
-                throw changedMeanwhile(name);
-            }
             ControlClient meant = controllers.meaning(table);
             context.awaitChange(truncates() ? meant.truncateTable(name) : meant.dropTable(name));
         });

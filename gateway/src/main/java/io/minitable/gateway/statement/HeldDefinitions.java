@@ -1,11 +1,18 @@
 package io.minitable.gateway.statement;
 
 import com.google.common.collect.MapMaker;
+import io.minitable.control.state.BlockChanges;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Views;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,36 +20,42 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables that a {@link HeldBlock} has created, truncated or dropped. Until its commit they have changed only in the catalog that the
- * block's own statements see. A table that it has made or emptied has a negative id there, and no stored rows.
+ * The changes of a {@link HeldBlock} to tables and views, in the order of its statements. Until its commit they are made only in the catalog
+ * that the block's own statements see. A table that it has made or emptied has a negative id there, and no stored rows.
  */
 public final class HeldDefinitions {
-    private static final int MAX_DEFINITIONS = 1_000;
+    private static final int MAX_STEPS = 1_000;
 
     /** Far above those of real tables, and low enough for an OID. */
     private static final int FIRST_ORDINAL = 700_000_000;
 
     /**
-     * A change to what one name means.
+     * One change, as the controllers would take it outside a block.
      *
-     * @param formerId that of the table which had the name before, or 0
-     * @param after empty if the table is dropped
-     * @param creation what makes that table, unless it is the former one, truncated
+     * @param tableId that of the table which it drops, truncates or renames, or 0
+     * @param made the empty table that it makes, by creation or truncation
      */
-    public record Definition(
-            String name, long formerId, Optional<TableDescriptor> after, Optional<CreateTable> creation) {
-        private Definition then(Definition next) {
-            return new Definition(
-                    name, formerId, next.after, next.after.flatMap(_ -> next.creation.or(() -> creation)));
+    public record Step(CatalogChange change, long tableId, Optional<TableDescriptor> made, Owner user) {
+        /** The name of the table or view that it makes or changes. A drop of views has none. */
+        public String name() {
+            return nameIn(change);
+        }
+
+        public boolean erases() {
+            return tableId != 0 && !change.hasRename();
+        }
+
+        /** Whether it creates, truncates or drops a table, and does nothing else. */
+        public boolean isOfOneTable() {
+            return made.isPresent() || change.hasDropTable();
         }
     }
 
-    private record Applied(Catalog base, Catalog result) {}
+    private record Applied(Catalog base, int steps, Catalog result) {}
 
-    private final List<Definition> definitions = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
     private final Map<CreateTable, List<String>> callsByCreation =
             new MapMaker().weakKeys().makeMap();
-
     private long lastId;
     private @Nullable Applied applied;
 
@@ -53,63 +66,130 @@ public final class HeldDefinitions {
         return tableId < 0;
     }
 
-    /** Gives the name to an empty table like this one. Without a creation, it truncates. */
-    public void putEmpty(Catalog seen, TableDescriptor like, Optional<CreateTable> creation) {
-        TableDescriptor.Builder table = like.toBuilder().setId(--lastId);
-        if (like.getOrdinal() == 0) {
-            table.setOrdinal(FIRST_ORDINAL + definitions.size());
+    private static String nameIn(CatalogChange change) {
+        return switch (change.getChangeCase()) {
+            case CREATE_TABLE -> change.getCreateTable().getName();
+            case TRUNCATE_TABLE -> change.getTruncateTable();
+            case DROP_TABLE -> change.getDropTable();
+            case DROP_TABLE_AND_VIEWS -> change.getDropTableAndViews();
+            case RENAME -> change.getRename().getName();
+            case CREATE_VIEW -> change.getCreateView().getView().getName();
+            default -> "";
+        };
+    }
+
+    /** Holds a change, or fails as the controllers would if their catalog were the one that the block sees. */
+    public void add(CatalogChange change, Catalog seen, Owner user) {
+        if (steps.size() == MAX_STEPS) {
+            throw SqlState.LIMIT_EXCEEDED.error("a block can hold at most " + MAX_STEPS + " definitions");
         }
-        add(seen, like.getName(), Optional.of(table.build()), creation);
-    }
-
-    public void remove(Catalog seen, String name) {
-        add(seen, name, Optional.empty(), Optional.empty());
-    }
-
-    private void add(Catalog seen, String name, Optional<TableDescriptor> after, Optional<CreateTable> creation) {
-        if (definitions.size() == MAX_DEFINITIONS) {
-            throw SqlState.LIMIT_EXCEEDED.error("a block can hold at most " + MAX_DEFINITIONS + " definitions");
+        Optional<TableDescriptor> table = seen.table(nameIn(change)).map(Catalog.Table::descriptor);
+        Optional<TableDescriptor.Builder> made =
+                table.filter(_ -> change.hasTruncateTable()).map(TableDescriptor::toBuilder);
+        if (change.hasCreateTable()) {
+            made = Optional.of(TableDescriptor.newBuilder()
+                    .setName(change.getCreateTable().getName())
+                    .setSchema(change.getCreateTable().getSchema())
+                    .setOwner(user));
+        } else if (made.isEmpty()) {
+            BlockChanges.check(change, seen);
         }
-        definitions.add(new Definition(name, idOf(name, seen), after, creation));
-
-        applied = null;
+        made.filter(empty -> empty.getOrdinal() == 0).ifPresent(empty -> empty.setOrdinal(ordinalAt(steps.size())));
+        steps.add(new Step(
+                change,
+                table.map(TableDescriptor::getId).orElse(0L),
+                made.map(empty -> empty.setId(--lastId).build()),
+                user));
     }
 
-    private static long idOf(String name, Catalog catalog) {
-        return catalog.table(name).map(Catalog.Table::id).orElse(0L);
+    private static int ordinalAt(int position) {
+        return FIRST_ORDINAL + position;
+    }
+
+    public List<Step> steps() {
+        return Collections.unmodifiableList(steps);
     }
 
     /** The catalog as the block sees it. It is the same object for as long as neither has changed. */
     public Catalog applyTo(Catalog base) {
-        if (definitions.isEmpty()) {
+        if (steps.isEmpty()) {
             return base;
         }
         if (applied == null || applied.base().version() != base.version()) {
-            Map<String, TableDescriptor> tables = new LinkedHashMap<>();
-            base.tables().forEach(table -> tables.put(table.name(), table.descriptor()));
-            definitions.forEach(
-                    each -> tables.compute(each.name(), (_, _) -> each.after().orElse(null)));
-            applied = new Applied(
-                    base,
-                    new Catalog(base.state().toBuilder()
-                            .clearTables()
-                            .addAllTables(tables.values())
-                            .build()));
+            applied = new Applied(base, 0, base);
+        }
+        if (applied.steps() < steps.size()) {
+            applied = new Applied(base, steps.size(), afterStepsFrom(applied.steps(), applied.result()));
         }
         return applied.result();
     }
 
-    /** Whether the block has gone on to drop or truncate the table. */
-    boolean hasEnded(long tableId) {
-        return definitions.stream().anyMatch(each -> each.formerId() == tableId);
+    /** A step that others' changes have made impossible does what it can, since the commit will fail. */
+    private Catalog afterStepsFrom(int first, Catalog before) {
+        Map<String, TableDescriptor> tables = new LinkedHashMap<>();
+        before.tables().forEach(table -> tables.put(table.name(), table.descriptor()));
+        Views views = before.views();
+        for (int position = first; position < steps.size(); position++) {
+            Step step = steps.get(position);
+            TableDescriptor named = step.tableId() == 0 ? null : tables.remove(step.name());
+            step.made().ifPresent(table -> tables.put(table.getName(), table));
+            if (named != null && step.change().hasRename()) {
+                String newName = step.change().getRename().getNewName();
+                tables.put(newName, named.toBuilder().setName(newName).build());
+            }
+            views = viewsAfter(position, views);
+        }
+        CatalogState.Builder after = before.state().toBuilder().clearTables().clearViews();
+        return before.followedBy(
+                after.addAllTables(tables.values()).addAllViews(views.all()).build());
     }
 
-    /** Whether the name has a table now. Empty if the block has left it alone. */
-    Optional<Boolean> leavesTableAt(String name) {
-        return definitions.reversed().stream()
-                .filter(each -> each.name().equals(name))
-                .findFirst()
-                .map(last -> last.after().isPresent());
+    private Views viewsAfter(int position, Views views) {
+        Step step = steps.get(position);
+        CatalogChange change = step.change();
+        return switch (change.getChangeCase()) {
+            case DROP_TABLE_AND_VIEWS -> views.without(List.of(step.name()));
+            case DROP_VIEWS -> views.without(change.getDropViews().getNamesList());
+            case RENAME -> views.afterRename(step.name(), change.getRename().getNewName());
+            case CREATE_VIEW -> {
+                Optional<ViewDescriptor> replaced = views.named(step.name());
+                yield views.with(change.getCreateView().getView().toBuilder()
+                        .setOrdinal(replaced.map(ViewDescriptor::getOrdinal).orElse((long) ordinalAt(position)))
+                        .setOwner(replaced.map(ViewDescriptor::getOwner).orElse(step.user()))
+                        .build());
+            }
+            default -> views;
+        };
+    }
+
+    /** Whether the block has gone on to drop or truncate the table. */
+    boolean hasEnded(long tableId) {
+        return steps.stream().anyMatch(step -> step.erases() && step.tableId() == tableId);
+    }
+
+    /** The id of the stored table that one of the block's tables is, or was before the block truncated it. 0 if the block has created it. */
+    public long storedIdOf(long tableId) {
+        long id = tableId;
+        for (Step step : steps.reversed()) {
+            if (step.made().isPresent() && step.made().get().getId() == id) {
+                id = step.tableId();
+            }
+        }
+        return id;
+    }
+
+    /** For each name that the block has given to a table or taken from one, whether it has a table now. */
+    public Map<String, Boolean> tableNames() {
+        Map<String, Boolean> names = new LinkedHashMap<>();
+        for (Step step : steps) {
+            if (step.tableId() != 0 || step.made().isPresent()) {
+                names.put(step.name(), step.made().isPresent());
+                if (step.change().hasRename()) {
+                    names.put(step.change().getRename().getNewName(), true);
+                }
+            }
+        }
+        return names;
     }
 
     /** Notes which of users' functions the defaults of a new table call. */
@@ -122,20 +202,11 @@ public final class HeldDefinitions {
     }
 
     int count() {
-        return definitions.size();
+        return steps.size();
     }
 
     void keepFirst(int count) {
-        definitions.subList(count, definitions.size()).clear();
+        steps.subList(count, steps.size()).clear();
         applied = null;
-    }
-
-    /** What all the statements come to, as one change for each name. A table that the block has made and dropped is left out. */
-    public List<Definition> net() {
-        Map<String, Definition> byName = new LinkedHashMap<>();
-        definitions.forEach(each -> byName.merge(each.name(), each, Definition::then));
-        return byName.values().stream()
-                .filter(each -> each.formerId() != 0 || each.after().isPresent())
-                .toList();
     }
 }

@@ -114,7 +114,7 @@ public record SessionState(
                 : transaction
                         .held()
                         .definitions()
-                        .leavesTableAt(temporaries.inCatalog(name))
-                        .orElse(temporaries.has(name));
+                        .tableNames()
+                        .getOrDefault(temporaries.inCatalog(name), temporaries.has(name));
     }
 }

@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -122,33 +123,48 @@ public final class TemporaryTables {
                     .map(TemporaryName::name);
         }
 
-        /** Fails if the session cannot have tables of these names in the catalog beside its present ones. */
-        public void requireRoomFor(List<String> inCatalog) {
-            long added = inCatalog.stream()
-                    .flatMap(table -> nameOf(table).stream())
-                    .filter(name -> !has(name))
-                    .count();
-            if (names.size() + added > MAX_TABLES_A_SESSION) {
+        /** Fails if the session would have too many tables. The map says for some names of the catalog whether they will have one. */
+        public void requireRoomFor(Map<String, Boolean> inCatalog) {
+            Set<String> after = new HashSet<>(names);
+            after.addAll(ownNames(inCatalog, true));
+            after.removeAll(ownNames(inCatalog, false));
+            if (after.size() > MAX_TABLES_A_SESSION) {
                 throw SqlState.LIMIT_EXCEEDED.error(
                         "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables");
             }
         }
 
+        private Set<String> ownNames(Map<String, Boolean> inCatalog, boolean haveTables) {
+            return inCatalog.entrySet().stream()
+                    .filter(name -> name.getValue() == haveTables)
+                    .flatMap(name -> nameOf(name.getKey()).stream())
+                    .collect(Collectors.toSet());
+        }
+
         /** Runs a command that makes a table of this name in the catalog, which may be one of the session's. */
         public void add(String inCatalog, Runnable command) {
-            Optional<String> name = nameOf(inCatalog);
-            if (name.isPresent()) {
-                requireRoomFor(List.of(inCatalog));
+            change(Map.of(inCatalog, true), command);
+        }
+
+        /** The same for one that gives some names to tables and takes others away, as in {@link #requireRoomFor}. */
+        public void change(Map<String, Boolean> inCatalog, Runnable command) {
+            Set<String> gained = ownNames(inCatalog, true);
+            Set<String> lost = ownNames(inCatalog, false);
+            if (!gained.isEmpty() || !lost.isEmpty()) {
+                requireRoomFor(inCatalog);
                 openSessions.add(session);
                 version++;
             }
             try {
                 command.run();
             } catch (MinitableException failure) {
-                name.filter(_ -> failure.is(SqlState.OUTCOME_UNKNOWN)).ifPresent(names::add);
+                if (failure.is(SqlState.OUTCOME_UNKNOWN)) {
+                    names.addAll(gained);
+                }
                 throw failure;
             }
-            name.ifPresent(names::add);
+            names.addAll(gained);
+            names.removeAll(lost);
         }
 
         /** As {@link #inCatalog}, for a table that no statement will name. It is kept until {@link #discard}. */
@@ -165,16 +181,15 @@ public final class TemporaryTables {
 
         /** Counts these writes against the session's limit, and fails once that is passed. */
         public void charge(List<Write> writes) {
-            writtenBytes += writes.stream()
+            charge(writes.stream()
                     .mapToLong(write ->
                             (long) write.key().bytes().length + write.value().size())
-                    .sum();
-            requireRoomForBytes(0);
+                    .sum());
         }
 
-        /** Fails if the session cannot be charged so many more. */
-        public void requireRoomForBytes(long bytes) {
-            if (writtenBytes + bytes > MAX_BYTES_WITHOUT_RIGHTS) {
+        public void charge(long bytes) {
+            writtenBytes += bytes;
+            if (writtenBytes > MAX_BYTES_WITHOUT_RIGHTS) {
                 throw SqlState.LIMIT_EXCEEDED.error(
                         "this session has written over " + (MAX_BYTES_WITHOUT_RIGHTS >> 20) + " MB to temporary tables",
                         "An admin can lift the limit with GRANT CREATE ON SCHEMA public.");

@@ -37,6 +37,11 @@ public final class HeldCommit {
             return new Target(written, written.table());
         }
 
+        /** Whether its writes cancel out, as when a new table's only row is deleted again. */
+        public boolean isEmpty() {
+            return rows().nets().takeBatch().isEmpty();
+        }
+
         private SpooledRows rows() {
             return SpooledRows.of(written);
         }

@@ -10,6 +10,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
+import io.minitable.rpc.cluster.CommitHome;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.tree.Table;
 import io.minitable.types.value.PgType;
@@ -29,6 +30,8 @@ public final class NewRows implements AutoCloseable {
     private final SeenKeys keys;
     private final Mutation.Kind kind;
     private boolean repeatsKey;
+    private long count;
+    private long sizeBytes;
 
     public NewRows(StatementContext context, Table.Stored table) {
         this.context = context;
@@ -52,6 +55,8 @@ public final class NewRows implements AutoCloseable {
             repeatsKey = true;
         }
         spool.add(change);
+        count++;
+        sizeBytes += change.sizeBytes();
     }
 
     /** Gives the rows back, in place of writing them. */
@@ -76,6 +81,22 @@ public final class NewRows implements AutoCloseable {
         var delivery = new Delivery(context, made, null);
         write(delivery);
         return delivery.rowCount().getAsLong();
+    }
+
+    /** The same, as one commit that the home decides. The table must be empty, and the keys distinct. */
+    public void commitTo(Table.Stored made, CommitHome home) {
+        keys.close();
+        spool.interleave();
+        var part = new AtomicCommit.Part(context.source(made), spool::reader, refusing(context, table));
+        long _ = AtomicCommit.neverOvertaken(() -> AtomicCommit.run(context, List.of(part), home));
+    }
+
+    public long count() {
+        return count;
+    }
+
+    public long sizeBytes() {
+        return sizeBytes;
     }
 
     void write(Delivery delivery) {
