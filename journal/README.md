@@ -50,6 +50,7 @@ specification that it was built to. None of them is in this repository.
 - [A client's order, and its retries under overload](client-order-and-overload.md)
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
+- [A commit's part on a tablet](commit-parts.md)
 - [Loaders that write inside `BEGIN`](buffered-blocks.md)
 - [One path for a write, built on the atomic commit](one-path-for-a-write.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)

@@ -153,6 +153,20 @@ class PartUpkeepTest {
     }
 
     @Test
+    void aNewCaptureWaitsUntilAVeryLargePartHasEnded() {
+        var roomy = new VirtualServers(Map.of());
+        CommitRequests load = roomy.commit(0);
+        for (int key = 0; key <= 300_000; key += 20_000) {
+            roomy.stage(load.stage(puts(key, key + 20_000, "")));
+        }
+        long began = roomy.leader(0).cluster.lowerBoundMicros();
+
+        roomy.sampleEverything();
+
+        assertThat(roomy.leader(0).cluster.lowerBoundMicros() - began).isGreaterThan(3 * Micros.PER_SECOND);
+    }
+
+    @Test
     void aFenceStandsOnlyOnceTheHeldPartsAreInPlaceAndAllAreTold() {
         long heldAt = stageAndHold(10);
         FenceTabletRequest fence = FenceTabletRequest.newBuilder()

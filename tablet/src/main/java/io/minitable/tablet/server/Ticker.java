@@ -289,6 +289,11 @@ public final class Ticker {
             if (wanted.equals(tablet.capturedBands())) {
                 return Optional.empty();
             }
+            if (tablet.parts().areTooLargeToClassify()) {
+                // The next tick looks again.
+                checkedCatalogVersion = 0;
+                return Optional.empty();
+            }
             TabletCommand.Capture.Builder change =
                     TabletCommand.Capture.newBuilder().setCatalogVersion(catalog.version());
             for (HashBand band : wanted) {

@@ -35,6 +35,9 @@ public final class Parts {
     static final Comparator<CommitId> ORDER =
             Comparator.comparingLong(CommitId::getHigh).thenComparingLong(CommitId::getLow);
 
+    /** So many take about a tenth of a second. */
+    private static final int MAX_CLASSIFIED_KEYS = 300_000;
+
     private final TreeMap<CommitId, CommitPart> byId = new TreeMap<>(ORDER);
     private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
     private final List<UnsavedRow> unsavedRows = new ArrayList<>();
@@ -204,6 +207,11 @@ public final class Parts {
     private void update(CommitPart part, PartRecord.Builder record) {
         part.setRecord(record.build());
         unsaved.add(part.id());
+    }
+
+    /** Whether a new capture should wait, since sorting their keys by it would hold up all the server's tablets. */
+    public boolean areTooLargeToClassify() {
+        return byId.values().stream().mapToLong(CommitPart::size).sum() > MAX_CLASSIFIED_KEYS;
     }
 
     void classify(Capture capture) {

@@ -1,0 +1,73 @@
+# A commit's part on a tablet
+
+[Atomic commits](atomic-commits.md) need each tablet to keep rows out of sight, lock their keys, and put them into place later. [storage.md](../docs/internals/storage.md#parts-of-commits) describes the result.
+Three rules of the tablet server set the terms: all replicas give the same answer to every entry, the loop never reads the disk, and a single write must cost what it did.
+
+The figures are from the state machine alone, on two cores of their own, with a store that discards its batches, keys of 9 bytes and rows of 100.
+
+## Locks
+
+| option | |
+| --- | --- |
+| Look for a staged row in the store | Every write to a tablet with a part would need a read, also a blind put. |
+| A Bloom filter in front of that | A false hit needs the disk on the loop, or a refusal that a restarted replica might not repeat. |
+| Salted 64-bit hashes of the keys | The first plan. A split could not divide a part's count and hash sum without scanning its rows, and a drain could not name its next keys without a cursor. Both would have needed reads between entries, of a new kind. |
+| The keys in a `TreeMap` | 88 bytes a key. |
+| **The keys, sorted and packed in leaves of 64** | 19 bytes a key if they come in order, and 26 if not. No false hits, and no salt. |
+
+I had expected hashes to be far smaller. In a hash table they would take 11 to 21 bytes, so they win only for long keys. With the keys in memory, and four bytes for each that give its row's size,
+a drain's entry names only commits. Every replica works out the same keys, and the loader that serves ordinary writes fetches their rows.
+
+Since a key has one lock, it has at most one staged row. So staged rows are keyed like other rows, in a fourth stratum, and need no commit id in their key. Splits, snapshots, ingested files and erasing needed only one more span.
+
+Each part has its own keys, so a write looks into every part of its tablet:
+
+| the tablet has | one entry with one put |
+| --- | --- |
+| release 0.5, three runs | 1.9, 2.1 and 1.5 µs |
+| no part, three runs in turn with those | 1.9, 2.0 and 2.1 µs |
+| one part of a million keys | 2.8 µs |
+| 16 parts of 100 keys | 2.4 µs |
+| 64; 256; 2,048 parts of two keys | 4.2; 12; 99 µs |
+
+Both releases allocate 2.1 to 2.3 kB for that entry. An index over all small parts would flatten the last row. It is not built: commits to one tablet make no part, and there are only as many others as there are connections in a `COMMIT`.
+
+Staging a million rows takes 0.8 to 1.6 µs a row in key order, and 2.9 to 4.8 µs in random order.
+
+## Work that grows with a part
+
+Two entries walk a part's keys in one go. Splitting a part of a million keys in the middle holds the loop for 32 to 84 ms, to add up the hashes of one half. Sorting them anew for a new rate takes 220 to 410 ms, which for ten million would cause elections.
+
+| for a new rate | |
+| --- | --- |
+| Count all keys of older parts as sampled | The whole drain would hold the watermark. |
+| Drop a large staged part | Minutes of loading start again. Replicas would also have to agree on the order in which to discard keys that they have sorted differently. |
+| **The leader lets the rate wait while there are over 300,000 locked keys** | No new state. A rate can wait for as long as such loads overlap on one tablet. |
+
+Which keys are sampled is not stored, but follows from the tablet's capture, so a restarted replica cannot disagree.
+
+## Outcomes
+
+The first design kept each for ten minutes, or until its deadline if the coordinator had heard it. A commit to one tablet sends no such word, so at 10,000 a second a home would have kept six million.
+A tablet now keeps a bounded number, and the highest deadline that it has dropped, as it does for retry records. Below that, a commit can neither take effect nor be called aborted. One rule covers both age and number.
+
+## Wrong guesses, and older rules that no longer held
+
+- **A drain first set the tablet's time of change to the commit's timestamp,** or one above the last. That is the tightest true bound for readers. But recovery compares that time with the last entry that two replicas share,
+  and a drain at an earlier timestamp passed for no write at all: a replica with the only copy of it could have been removed without a file. It now takes its entry's time. Holds count in those comparisons too.
+- **A committed part without keys first ended at once.** An empty part is held to keep late copies of requests out. With a timestamp still ahead, a late stage and a late hold could have followed it, and been committed. It now stays until that time.
+- **The leader reads rows ahead for its followers,** unless an entry in flight names their keys. A drain names none, so it also leaves out locked keys.
+- **Mending takes rows from any copy with the same time of change.** Staging does not move that time, so staged rows come only from a copy of the very same entry.
+
+All four were found by reading.
+
+## What a force can do
+
+`lost_after` used to be the last entry that both histories have. A part that was held then can have an earlier timestamp, so each branch of a lineage now records the lowest hold that was open when it began.
+
+A forced home can abort what it had committed. A part cannot tell that from a true abort. Taking "forgotten" as the sign would raise an alarm after any long outage, so the sign is that the catalog lists the home as forced.
+That errs towards an alarm for commits that were never decided. It misses a home that went back with its disks, and one that split between the hold and the force.
+
+## Tests
+
+`PartsModelTest` runs commits, single writes, late copies, lapses, splits and new rates against a map, with a second replica that is restarted and copied throughout. `PartsTest` has a case for each rule, and `PartUpkeepTest` runs the leader's timers on servers whose loops may not read their stores.
