@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.sql.tree.Table.Stored;
@@ -104,11 +106,18 @@ final class Delivery {
     /** @param repeatsKeys whether some key has several changes, which count in their order */
     void write(Spool changes, Sender.Revision revision, boolean repeatsKeys) {
         boolean isAtomic = !isRowByRow && context.session().transaction().commitsAtomically();
-        if (mayHold() || (isAtomic && (repeatsKeys || (returning != null && returning.mayFail())))) {
-            hold(changes, revision);
+        boolean mustTry = isAtomic && returning != null && returning.mayFail();
+        // Holding folds the changes to one key, and tells which rows RETURNING will really be computed from.
+        boolean mustHold = context.isInBlock() || held != null || (isAtomic && repeatsKeys);
+        if ((mustHold || mayHold() || (mustTry && revision.equals(Sender.Revision.DROP)))
+                && tryHold(changes, revision, mustHold)) {
+            finishHeld();
             return;
         }
         context.commitHeld();
+        if (mustTry) {
+            requireNonNull(returning).tryOn(changes.reader());
+        }
         if (isAtomic && changes.count() > 1) {
             commit(changes, revision);
         } else {
@@ -151,11 +160,28 @@ final class Delivery {
         }
     }
 
-    private void hold(Spool changes, Sender.Revision revision) {
+    /** Returns false, with nothing of the statement held, if the spool has no room for that and there is another way. */
+    private boolean tryHold(Spool changes, Sender.Revision revision, boolean mustHold) {
         HeldStatement statement = beginHolding(revision);
         SpooledRows into = requireNonNull(rows);
-        Sender.hold(context, into, statement, changes);
+        try {
+            Sender.hold(context, into, statement, changes.reader());
+        } catch (MinitableException failure) {
+            if (mustHold || !failure.is(SqlState.LIMIT_EXCEEDED)) {
+                throw failure;
+            }
+            into.rollBackTo(start);
+            held = null;
+            return false;
+        }
         changes.close();
+        return true;
+    }
+
+    /** Commits if the transaction ends here, or RETURNING needs that, and reports the changes. */
+    private void finishHeld() {
+        HeldStatement statement = requireNonNull(held);
+        SpooledRows into = requireNonNull(rows);
         Transaction transaction = context.session().transaction();
         if (returning == null) {
             if (transaction.endsWithStatement()) {

@@ -4,6 +4,7 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
@@ -40,16 +41,10 @@ final class HeldGroup extends WriteGroup {
         for (int i = 0; i < tags.size(); i++) {
             progress.succeeded(i, tags.get(i));
         }
-        if (failure != null && !(LoneWrite.isOutdatedBy(failure) && isNextUntouched(rows))) {
+        if (failure != null) {
             throw failure;
         }
         return tags.size();
-    }
-
-    /** Whether the statement that has failed can have held nothing, and so may be run again in the ordinary way. */
-    private boolean isNextUntouched(SpooledRows rows) {
-        return !context.held().holds(rows)
-                || !rows.has(statements.get(tags.size()).key());
     }
 
     /** Returns false if it has come to a statement that must be run in the ordinary way. */
@@ -57,21 +52,44 @@ final class HeldGroup extends WriteGroup {
         try (Claim claim = context.services().memory().claim(Use.OLD_ROWS)) {
             while (tags.size() < statements.size()) {
                 List<LoneWrite> rest = statements.subList(tags.size(), statements.size());
-                Map<Key, Optional<Row>> stored = readSome(rest, claim);
+                Map<Key, Optional<Row>> stored;
+                try {
+                    stored = readSome(rest, claim);
+                } catch (MinitableException failure) {
+                    if (LoneWrite.isOutdatedBy(failure)) {
+                        return false;
+                    }
+                    throw failure;
+                }
                 for (LoneWrite next : rest) {
                     if (next.wanted().isConditional() && !stored.containsKey(next.key())) {
                         break;
-                    } else if (next.readsTimestamp() && rows.has(next.key())) {
+                    } else if (!tryHold(next, rows, stored)) {
                         return false;
                     }
-                    HeldStatement statement = rows.begin(next.revision(context));
-                    rows.run(context, statement, List.of(next.wanted()), stored);
-                    context.markHeld();
-                    tags.add(next.tag(() -> statement.rows));
                 }
             }
         }
         return true;
+    }
+
+    /** A statement that fails before it has held anything meets its error again in the ordinary way, or a newer catalog. */
+    private boolean tryHold(LoneWrite next, SpooledRows rows, Map<Key, Optional<Row>> stored) {
+        if (next.readsTimestamp() && rows.has(next.key())) {
+            return false;
+        }
+        long bytesBefore = rows.sizeBytes();
+        HeldStatement statement = rows.begin(next.revision(context));
+        try {
+            rows.run(context, statement, List.of(next.wanted()), stored);
+        } catch (MinitableException failure) {
+            if (rows.sizeBytes() == bytesBefore && !failure.is(SqlState.QUERY_CANCELED)) {
+                return false;
+            }
+            throw failure;
+        }
+        context.markHeld();
+        return tags.add(next.tag(() -> statement.rows));
     }
 
     /** The stored rows of the first statements that depend on theirs. */

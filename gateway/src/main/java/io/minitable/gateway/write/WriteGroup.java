@@ -80,7 +80,10 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** Runs some of the first statements, perhaps none, and returns how many. The others have had no effect. */
     public final int run(Progress progress) {
-        context.prepareToWrite(table);
+        boolean _ = progress.await(() -> {
+            context.prepareToWrite(table);
+            return true;
+        });
         try (held;
                 oldRows) {
             return send(progress);

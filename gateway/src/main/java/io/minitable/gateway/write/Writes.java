@@ -1,6 +1,8 @@
 package io.minitable.gateway.write;
 
 import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.estimate.WriteGuard;
 import io.minitable.gateway.statement.Plan;
@@ -170,14 +172,26 @@ public final class Writes {
                 return;
             }
             long limit = delivery.mayHold() ? MAX_HELD_DELETES : Spool.BATCH_ROWS;
-            rule.scan(context, limit, changes::add);
-            if (changes.count() < limit) {
+            if (scanFewerThan(limit, rule, changes)) {
                 write(changes, fromRows);
                 return;
             }
         }
         delivery.goRowByRow();
         delivery.addSent(sweep.get().run());
+    }
+
+    /** False if there are so many rows, or more than the spool takes. */
+    private boolean scanFewerThan(long limit, RowRule rule, Spool changes) {
+        try {
+            rule.scan(context, limit, changes::add);
+            return changes.count() < limit;
+        } catch (MinitableException failure) {
+            if (failure.is(SqlState.LIMIT_EXCEEDED) && changes.count() >= Spool.BATCH_ROWS) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     private void changeByKeys(List<Key> keys, RowRule rule, RowChanges fromRows) {
