@@ -13,9 +13,12 @@ import java.util.concurrent.CompletableFuture;
 /**
  * How a batch of a commit's writes lies over the tablets, as far as the client knows.
  *
- * @param fitsOneRound whether each tablet's writes fit one request
+ * @param fitsOneRound whether each tablet's writes fit one request, and their sampled ones are few or all on one tablet
  */
-record BatchShape(TableWrite home, Lead.Size size, boolean fitsOneRound) {
+record BatchShape(TableWrite home, int parts, boolean fitsOneRound) {
+    /** A tablet lengthens the lead of a part with more, which it can do only once that is staged. */
+    private static final int MAX_SAMPLED_BYTES = 64 << 10;
+
     private static final class Load {
         int writes;
         int bytes;
@@ -25,7 +28,6 @@ record BatchShape(TableWrite home, Lead.Size size, boolean fitsOneRound) {
     static CompletableFuture<BatchShape> of(List<TableWrite> writes, Coordinator coordinator) {
         Map<Routes.Route, Load> loads = new HashMap<>();
         TableWrite home = null;
-        double sampledRows = 0;
         double sampledBytes = 0;
         boolean fits = true;
         for (TableWrite each : writes) {
@@ -41,11 +43,10 @@ record BatchShape(TableWrite home, Lead.Size size, boolean fitsOneRound) {
                 load.bytes += each.write().bytes();
             }
             home = StagedParts.betterHome(home, each);
-            sampledRows += each.table().sampledFraction();
             sampledBytes += each.table().sampledFraction() * each.write().bytes();
         }
-        return CompletableFuture.completedFuture(
-                new BatchShape(requireNonNull(home), new Lead.Size(loads.size(), sampledRows, sampledBytes), fits));
+        fits &= loads.size() == 1 || sampledBytes <= MAX_SAMPLED_BYTES;
+        return CompletableFuture.completedFuture(new BatchShape(requireNonNull(home), loads.size(), fits));
     }
 
     private static CompletableFuture<Void> locate(Key key, Routes routes, Coordinator coordinator) {

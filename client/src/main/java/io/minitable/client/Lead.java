@@ -11,27 +11,14 @@ final class Lead {
     /** Tablets take no more. */
     private static final long MAX_MICROS = 10_000_000;
 
-    /** For a sampled row to be logged, sent ahead and taken by its sample servers. */
-    private static final double MICROS_A_SAMPLED_ROW = 30;
-
-    private static final double MICROS_A_SAMPLED_BYTE = 0.05;
     private static final long MICROS_A_PART = 100;
 
     private long meanMicros = 16_000;
     private long deviationMicros = 6_000;
 
-    /**
-     * What a commit has staged.
-     *
-     * @param sampledRows an estimate, from its tables' rates
-     */
-    record Size(int parts, double sampledRows, double sampledBytes) {}
-
-    /** The lead for a commit that has been too slow this many times. */
-    long micros(Size size, int misses) {
-        long transfer = MICROS_A_PART * size.parts
-                + (long) (MICROS_A_SAMPLED_ROW * size.sampledRows + MICROS_A_SAMPLED_BYTE * size.sampledBytes);
-        return Math.min(MAX_MICROS, (usualMicros() << Math.min(misses, 16)) + transfer);
+    /** The lead for a commit of so many parts, which is doubled for each time that it has been too slow. */
+    long micros(int parts, int doublings) {
+        return Math.min(MAX_MICROS, (usualMicros() << Math.min(doublings, 16)) + MICROS_A_PART * parts);
     }
 
     /** A part waits for two thirds of the lead. */

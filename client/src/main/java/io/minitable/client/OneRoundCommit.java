@@ -28,11 +28,11 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
 
     private CompletableFuture<OptionalLong> send(BatchShape shape) {
         parts.noteGiven(writes.size());
-        Hold hold = coordinator.hold(shape.home(), coordinator.lead().micros(shape.size(), history.misses()));
+        Hold hold = coordinator.hold(shape.home(), coordinator.lead().micros(shape.parts(), history.misses()));
         var decision = new Decision(coordinator, history, parts, hold, new Decision.AtKey(shape.home()));
         Stage stage = history.newStage(parts.id, coordinator.writer())
                 .setHold(hold)
-                .setWhole(shape.size().parts() == 1)
+                .setWhole(shape.parts() == 1)
                 .build();
         return stage.getWhole() ? sendWhole(stage, decision) : sendParts(stage, decision);
     }

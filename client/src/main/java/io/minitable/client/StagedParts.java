@@ -47,8 +47,6 @@ final class StagedParts {
 
     private Tally tally = Tally.NONE;
     private long writesGiven;
-    private double sampledRows;
-    private double sampledBytes;
     private @Nullable TableWrite home;
     private Loop.@Nullable Timer renewals;
     private @Nullable MinitableException failure;
@@ -112,21 +110,16 @@ final class StagedParts {
                 Collections.max(List.of(part.keys.end(), range.end())));
         long count = 0;
         long hashSum = 0;
-        long bytes = 0;
         for (int i = 0; i < writes.size(); i++) {
             if (results.get(i) > 0) {
                 if (count++ == 0) {
                     home = betterHome(home, new TableWrite(table, writes.get(i)));
                 }
                 hashSum += writes.get(i).key().hash();
-                bytes += writes.get(i).bytes();
             }
         }
         part.stagedKeys += count;
         tally = tally.plus(count, hashSum, state.getPartMadeAt());
-        double rate = table.sampledFraction();
-        sampledRows += rate * count;
-        sampledBytes += rate * bytes;
         if (renewals == null) {
             renewals = coordinator
                     .loop()
@@ -161,8 +154,8 @@ final class StagedParts {
         return home;
     }
 
-    Lead.Size size() {
-        return new Lead.Size(parts.size(), sampledRows, sampledBytes);
+    int size() {
+        return parts.size();
     }
 
     Tally tally() {

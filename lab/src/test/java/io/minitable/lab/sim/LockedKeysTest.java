@@ -11,8 +11,11 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.lab.sim.CommitScene.Program;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
 import io.minitable.simulation.VirtualNetwork;
+import io.minitable.simulation.VirtualNetwork.Packet;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +69,32 @@ class LockedKeysTest {
         scene.network.repeatOldRequests();
         scene.runMillis(100);
         assertThat(scene.values(PLAIN, LOCKED)).containsExactly(0L);
+    }
+
+    /** If the first write's request left the window, the next request would tell the tablet that the second may go. */
+    @Test
+    void aLateRequestDoesNotOvertakeTheParkedWriteThatItFollows() {
+        CommitAttempt lock = lock(LOCKED);
+        CompletableFuture<WriteResult> first = app.plain.put(List.of(LOCKED, 1L));
+        scene.holdUntil(1, packet -> packet.to().equals(app.name) && packet.message() instanceof WriteResponse);
+        CompletableFuture<WriteResult> second = app.plain.put(List.of(LOCKED, 2L));
+        scene.holdUntil(2, this::writesLockedKey);
+        scene.network.release(packet -> packet.message() instanceof WriteResponse);
+        scene.runMillis(20);
+        world.await(app.plain.put(List.of(2L, 1L)));
+        world.await(lock.abort());
+        scene.runMillis(100);
+
+        scene.network.release();
+
+        assertThat(world.await(first).commitTimestamp())
+                .isLessThan(world.await(second).commitTimestamp());
+        assertThat(scene.values(PLAIN, LOCKED)).containsExactly(2L);
+    }
+
+    private boolean writesLockedKey(Packet packet) {
+        return packet.message() instanceof WriteRequest request
+                && Key.from(request.getMutations(0).getKey()).equals(Key.of(LOCKED));
     }
 
     @ParameterizedTest
