@@ -35,6 +35,8 @@ class FailedCommitsTest {
     /** They keep a commit busy. */
     private static final String MANY_TABLES = repeated(50, "CREATE TABLE x%d@ (id integer); ");
 
+    private static final String COUNT_OF_MANY = "SELECT count(*) FROM pg_tables WHERE tablename LIKE 'x%@'";
+
     private final String suffix = "_failed_commit_" + TESTS.incrementAndGet();
     private Wire loader;
     private Sql other;
@@ -204,7 +206,7 @@ class FailedCommitsTest {
         beside("INSERT INTO u@ VALUES (7, 70)");
         begin(loader, MANY_TABLES + last);
         loader.send(query("COMMIT"));
-        awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
+        awaitFirstHiddenTable();
         // The commit may drop the table under the first rename.
         await().atMost(TestCluster.PATIENCE)
                 .pollDelay(Duration.ZERO)
@@ -212,7 +214,8 @@ class FailedCommitsTest {
                 .untilAsserted(() -> beside("ALTER TABLE IF EXISTS t@ RENAME TO old@"));
         beside("ALTER TABLE u@ RENAME TO t@");
 
-        assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
+        assertThat(loader.readThrough('Z') + ", " + other.rows(named(COUNT_OF_MANY)))
+                .isIn("C Z, 50", "40001 Z, 0");
         assertThat(rows("t@")).isEqualTo("7|70");
     }
 
@@ -233,13 +236,15 @@ class FailedCommitsTest {
     }
 
     @Test
-    void aCommitThatStopsHalfwaySaysSo() throws Exception {
+    void aCommitThatIsCancelledAmongItsNewTablesLeavesNone() throws Exception {
         begin(loader, "DELETE FROM t@; " + MANY_TABLES);
         loader.send(query("COMMIT"));
-        awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
+        awaitFirstHiddenTable();
         other.run("SELECT pg_cancel_backend(" + loader.processId() + ")");
 
-        assertThat(loader.readThrough('Z') + ", " + rows("t@")).matches("C Z, |40003 Z, .*");
+        assertThat(loader.readThrough('Z') + ", " + other.rows(named(COUNT_OF_MANY)) + ", " + rows("t@"))
+                .isIn("57014 Z, 0, " + OLD_ROWS, "C Z, 50, ", "40003 Z, 50, ", "40003 Z, 0, " + OLD_ROWS);
+        awaitRows("SELECT count(*) FROM minitable.tablets WHERE table_name LIKE 'pg_temp%@'", "0");
     }
 
     @Test
@@ -294,6 +299,11 @@ class FailedCommitsTest {
 
     private String rows(String table) throws SQLException {
         return other.rows(named("SELECT * FROM " + table + " ORDER BY id"));
+    }
+
+    /** Or until it has its name, if the commit is quicker. */
+    private void awaitFirstHiddenTable() {
+        awaitRows("SELECT count(*) FROM minitable.tablets WHERE table_name LIKE '%x0@'", "1");
     }
 
     private void awaitRows(String sql, String rows) {

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client is told, and what its next statements meet, when its writes are stopped halfway. */
 class InterruptedWritesTest {
-    private static final String ROWS_WRITTEN = "minitable_gateway_rows_written";
+    private static final String HIDDEN_TABLETS =
+            "SELECT 1 FROM minitable.tablets WHERE table_name LIKE 'pg_temp%' AND state <> 'starting'";
 
     private static TestCluster cluster;
 
@@ -90,13 +91,14 @@ class InterruptedWritesTest {
                 "CREATE TABLE reloaded (id integer PRIMARY KEY)",
                 "INSERT INTO reloaded VALUES (-1)");
         LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
-        double before = TestCluster.metric(gateway, ROWS_WRITTEN);
         try (Wire loader = new Wire(cluster)) {
             loader.send(
                     query("BEGIN; " + emptying + "; INSERT INTO reloaded SELECT generate_series(1, 1000000); COMMIT"));
             await().atMost(TestCluster.PATIENCE)
                     .pollInterval(Duration.ofMillis(5))
-                    .until(() -> TestCluster.metric(gateway, ROWS_WRITTEN) > before);
+                    .until(() -> !cluster.query(HIDDEN_TABLETS).isEmpty()
+                            || cluster.query("SELECT 1 FROM reloaded WHERE id = -1")
+                                    .isEmpty());
             cluster.kill(gateway);
         } finally {
             cluster.restart();
@@ -105,8 +107,7 @@ class InterruptedWritesTest {
         assertThat(cluster.value("SELECT min(id) || ' ' || count(*) FROM reloaded"))
                 .isIn("-1 1", "1 1000000");
         await().atMost(TestCluster.PATIENCE)
-                .until(() -> cluster.query("SELECT 1 FROM minitable.tablets WHERE table_name LIKE 'pg_temp%'")
-                        .isEmpty());
+                .until(() -> cluster.query(HIDDEN_TABLETS).isEmpty());
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.GroupBatch;
+import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.PinRequest;
@@ -251,6 +252,31 @@ class BlockChangesTest {
 
         assertThat(rows("report")).isEmpty();
         assertThat(rows("made")).isEmpty();
+    }
+
+    @Test
+    void aTableThatCannotBeFencedStopsNoReadOrWriteOfTheOthers() {
+        long stuck = scene.tablet(0).getRoute().getTabletId();
+        scene.network.hold(
+                packet -> packet.message() instanceof InspectReplicaRequest asked && asked.getTabletId() == stuck);
+        BlockChange.Builder both = block.toBuilder().addErasedIds(scene.table().id());
+        both.addStepsBuilder().setDropTable(SampleScene.TABLE);
+        CompletableFuture<String> change = control.changeBlock(both.build());
+        scene.runSeconds(2);
+
+        assertThat(values("report")).containsOnly(1L);
+        scene.world.await(reader.table(report).put(List.of(7L, 7L)));
+        assertThat(change).isNotDone();
+        assertFails(change, SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aBlockErasesNoTableThatWasNotFenced() {
+        BlockChange.Builder more = block.toBuilder();
+        more.addStepsBuilder().setDropTable("ledger");
+
+        assertFails(control.changeBlock(more.build()), SqlState.SERIALIZATION_FAILURE);
+        assertThat(assertAllOrNone()).isFalse();
     }
 
     /** The other tables take the commit, and the gateway dies. The ledger's parts neither hear of it nor can ask. */
