@@ -29,6 +29,9 @@ because it locks the row then. A held `UPDATE … WHERE state = 'new'` that has 
 
 The rule that follows: **no answer that a rival could still make untrue is sent before the commit.** If one has to be sent, as at a Flush or for `RETURNING`, the transaction commits early.
 
+DDL outside a block takes effect at once, as in 0.5. Held, it could lose a race that it used to win, such as that of two `CREATE TABLE IF NOT EXISTS`, and nothing could run it again. The exception is a `TRUNCATE` ahead
+of all rows, since a reload that fails would otherwise lose the table's rows. It can simply follow a rival's truncation, and after any other change it goes first by itself, which is the order that 0.5 had.
+
 Three things that I had wrong at first:
 
 - I meant to log only the changes that were applied. But `n = n + 1` followed by `DELETE … AND n > 11` may leave the row alone at first, and must delete the rival's. So a statement that looks at a held row leaves an entry too.

@@ -66,6 +66,7 @@ class ImplicitTransactionsTest {
             22012 # UPDATE t@ SET n = n + 1 WHERE id = 1; DELETE FROM t@ WHERE id = 2; SELECT 1 / 0
             22012 # INSERT INTO t@ VALUES (3, 0) RETURNING id; SELECT n FROM t@ WHERE id = 3; SELECT 1 / 0
             23505 # DELETE FROM t@ WHERE n = 10; INSERT INTO t@ VALUES (2, 0)
+            23505 # TRUNCATE t@; INSERT INTO t@ VALUES (1, 0); INSERT INTO t@ VALUES (1, 1)
             42P01 # INSERT INTO t@ VALUES (3, 0); SELECT * FROM missing@
             """)
     void anErrorLeavesNothing(String error, String statements) throws Exception {
@@ -83,6 +84,11 @@ class ImplicitTransactionsTest {
     void allRowsGetTheTimestampThatIsReturned() throws Exception {
         String returned = lastValueOf(
                 named("UPDATE t@ SET n = n + 1; INSERT INTO t@ VALUES (0, 0), (3, 0) RETURNING _commit_ts"));
+        assertThat(other.rows(named("SELECT count(*) FROM t@ WHERE _commit_ts = " + returned)))
+                .isEqualTo("4");
+
+        returned = lastValueOf(
+                named("TRUNCATE t@; INSERT INTO t@ SELECT i, 0 FROM generate_series(0, 3) i RETURNING _commit_ts"));
         assertThat(other.rows(named("SELECT count(*) FROM t@ WHERE _commit_ts = " + returned)))
                 .isEqualTo("4");
 
@@ -105,6 +111,8 @@ class ImplicitTransactionsTest {
             DELETE FROM t@ WHERE id = 1; INSERT INTO t@ VALUES (1, 0) # DELETE FROM t@ # 0 1 # 1|0
             UPDATE t@ SET n = n + (SELECT max(n) FROM t@) WHERE id IN (SELECT id FROM t@) # UPDATE t@ SET n = 0 WHERE id = 1 # 2 # 1|20 2|40
             INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = n + 1 WHERE id = 1 # TRUNCATE t@ # 1 0 # 3|0
+            TRUNCATE t@; INSERT INTO t@ VALUES (1, 0), (2, 0) # TRUNCATE t@; INSERT INTO t@ VALUES (1, 5), (3, 5) # TABLE 2 # 1|0 2|0
+            TRUNCATE t@; INSERT INTO t@ VALUES (1, 0), (2, 0) # ALTER TABLE t@ ADD m int DEFAULT 7 # TABLE 2 # 1|0|7 2|0|7
             """)
     void aRowThatARivalHasChangedIsComputedAgain(String statements, String rival, String counts, String rows)
             throws Exception {
@@ -172,6 +180,12 @@ class ImplicitTransactionsTest {
     void aQuerySeesTheWritesBeforeIt() throws Exception {
         assertThat(lastValueOf(named("INSERT INTO t@ VALUES (3, 3); UPDATE t@ SET n = n + 1; SELECT sum(n) FROM t@")))
                 .isEqualTo("36");
+        assertThat(
+                        lastValueOf(
+                                named(
+                                        "TRUNCATE t@; INSERT INTO t@ VALUES (3, 3); INSERT INTO t@ SELECT id + 1, n FROM t@; SELECT sum(n) FROM t@")))
+                .isEqualTo("6");
+        assertThat(lastValueOf(named("TRUNCATE t@; SELECT count(*) FROM t@"))).isEqualTo("0");
     }
 
     @Test

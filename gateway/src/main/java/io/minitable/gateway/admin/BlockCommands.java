@@ -22,7 +22,7 @@ final class BlockCommands {
         this.context = context;
         this.held = context.held().definitions();
         this.catalog = context.confirmedCatalog();
-        context.markWritten();
+        context.markHeld();
     }
 
     void create(CreateTable creation, boolean ifNotExists) {

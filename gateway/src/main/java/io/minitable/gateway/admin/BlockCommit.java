@@ -49,13 +49,13 @@ public final class BlockCommit {
         formerNames.keySet().removeIf(id -> id == 0 || HeldDefinitions.isHeld(id));
     }
 
-    /** The context must be outside any block. */
-    public static void run(HeldBlock block, StatementContext context) {
+    /** Returns the timestamp of its rows, or 0 if they have no single one. The context must be outside any block. */
+    public static long run(HeldBlock block, StatementContext context) {
         context.markUnrepeatable();
         context.session().require(block.needed(), "COMMIT");
         var commit = new BlockCommit(block, context);
         try {
-            commit.write(commit.checkedCatalog());
+            return commit.write(commit.checkedCatalog());
         } catch (MinitableException failure) {
             // The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does.
             throw failure.is(SqlState.UNDEFINED_TABLE) ? TableChange.changedMeanwhile(commit.lostTable()) : failure;
@@ -98,13 +98,13 @@ public final class BlockCommit {
         }
     }
 
-    private void write(Catalog now) {
+    private long write(Catalog now) {
         boolean isOneCommand = due.isEmpty() && steps.size() == 1;
         if ((isOneCommand || !context.session().transaction().commitsAtomically())
                 && RowByRowCommit.takes(steps, due)) {
             RowByRowCommit.run(
                     context, TableChange.of(steps, now, context), due.stream().findFirst());
-            return;
+            return 0;
         }
         if (!Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version())) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
@@ -112,9 +112,8 @@ public final class BlockCommit {
                     "Nothing was written. CALL minitable.finish_upgrade(), or use autocommit.");
         }
         if (steps.isEmpty()) {
-            long _ = HeldCommit.commit(
+            return HeldCommit.commit(
                     context, due.stream().map(HeldCommit.Target::of).toList(), null);
-            return;
         }
         requireNoRowsBesideSwap(now);
         try (var hidden = new HiddenTables(context)) {
@@ -122,7 +121,7 @@ public final class BlockCommit {
             commit.prepare(now);
             // From here on the hidden tables keep those functions from being changed.
             requireSameCalls(context.services().cluster().catalog());
-            commit.commit();
+            return commit.commit();
         }
     }
 

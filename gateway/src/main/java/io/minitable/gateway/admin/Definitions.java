@@ -224,7 +224,7 @@ public final class Definitions {
 
     private void truncate(Statement.Truncate truncate) {
         List<String> names = tables(truncate.tables(), true);
-        if (context.isInBlock()) {
+        if (context.isInBlock() || context.session().transaction().holdsNextTruncation()) {
             names.forEach(name -> new BlockCommands(context).truncate(name));
         } else if (erasesTogether(names)) {
             new Erasures(context, names).truncate();

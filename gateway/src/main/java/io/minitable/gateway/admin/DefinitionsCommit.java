@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -142,20 +143,22 @@ final class DefinitionsCommit {
                 .build();
     }
 
-    /** Any error but 40003 means that nothing was changed. */
-    void commit() {
+    /** Returns the timestamp of the rows, or 0. Any error but 40003 means that nothing was changed. */
+    long commit() {
+        var timestamp = new AtomicLong();
         List<HeldCommit.Target> targets = due.stream().map(this::target).toList();
         try {
             context.session().temporaries().change(definitions.tableNames(), () -> {
                 if (change.getStepsCount() == 0) {
-                    long _ = HeldCommit.commit(context, targets, null);
+                    timestamp.set(HeldCommit.commit(context, targets, null));
                 } else if (targets.stream().allMatch(HeldCommit.Target::isEmpty)) {
                     context.cancellation().check();
                     context.awaitChange(new Rights(context).controllers().changeBlock(change.build()));
                 } else {
-                    decide(context, change.build(), home -> HeldCommit.commit(context, targets, home));
+                    decide(context, change.build(), home -> timestamp.set(HeldCommit.commit(context, targets, home)));
                 }
             });
+            return timestamp.get();
         } catch (MinitableException failure) {
             throw RIVALS_DOING.contains(failure.state())
                     ? SqlState.SERIALIZATION_FAILURE.error(

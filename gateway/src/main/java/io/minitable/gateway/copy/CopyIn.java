@@ -127,6 +127,10 @@ public final class CopyIn {
 
     private long run() {
         context.awaitEarlierWrites();
+        // Asking for the rows sends the earlier statements' counts.
+        if (context.held().isRevisable() || context.mustCommitBefore(context.source(table))) {
+            context.commitEarly();
+        }
         boolean binary = options.format() == CopyOptions.Format.BINARY;
         ByteSource bytes = new ByteSource(this::nextPiece);
         RowReader reader = binary ? new BinaryReader(bytes) : new DelimitedReader(bytes, options, names);

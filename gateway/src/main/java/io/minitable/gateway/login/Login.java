@@ -1,6 +1,7 @@
 package io.minitable.gateway.login;
 
 import io.minitable.core.SqlState;
+import io.minitable.gateway.admin.ImplicitCommit;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.settings.StartupSettings;
@@ -12,7 +13,6 @@ import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Output;
-import io.minitable.gateway.write.HeldCommit;
 import io.minitable.protocol.SqlRole;
 import io.minitable.query.execute.SeenWatermark;
 import io.minitable.query.fetch.Cancellation;
@@ -63,7 +63,7 @@ public final class Login {
                 () -> role(user, roleId),
                 database,
                 settings,
-                new Transaction(settings, memory, cluster, HeldCommit::commitImplicit),
+                new Transaction(settings, memory, cluster, ImplicitCommit::run),
                 new SeenWatermark(),
                 temporaries.new OfSession(),
                 connection);

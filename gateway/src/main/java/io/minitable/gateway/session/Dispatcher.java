@@ -152,9 +152,8 @@ final class Dispatcher {
                         }
                         Plan plan = plan(statement, portal.parameters(), context);
                         portals.grow(portal, memory.takeTreeBytes());
-                        if (statement instanceof Statement.Definition || statement instanceof Statement.Call) {
-                            // Outside a block these take effect at once, and must follow the writes before them.
-                            context.commitHeld();
+                        if (takesEffectAtOnce(statement)) {
+                            context.commitEarly();
                         }
                         portal.start(plan);
                         return portal;
@@ -167,6 +166,13 @@ final class Dispatcher {
             onFailure.run();
             throw failure;
         }
+    }
+
+    /** Outside a block, such a statement must follow the writes before it. */
+    private boolean takesEffectAtOnce(Statement statement) {
+        return statement instanceof Statement.Truncate
+                ? !session.transaction().holdsNextTruncation()
+                : statement instanceof Statement.Definition || statement instanceof Statement.Call;
     }
 
     /** Commits the writes that a query string or a pipeline holds. */

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * What a transaction has asked for, and has yet to commit. Nothing leaves the gateway before that, so a rollback or a lost connection
  * leaves no trace.
  *
- * <p>The block is <em>implicit</em> if it is that of a query string or a pipeline, with no {@code BEGIN}. That holds only rows. It never
+ * <p>The block is <em>implicit</em> if it is that of a query string or a pipeline, with no {@code BEGIN}. That holds only rows, and truncations ahead of them. It never
  * fails because of a rival: its commit runs statements again instead, and until then their counts are not sent. Where it cannot hold the
  * next statement, it is committed early.
  */
@@ -137,6 +137,10 @@ public final class HeldBlock implements AutoCloseable {
                 byTableId,
                 written -> written.rows().sizeBytes() > 0
                         && !definitions.hasEnded(written.table().id())));
+    }
+
+    boolean hasRows() {
+        return !byTableId.isEmpty();
     }
 
     public boolean isEmpty() {

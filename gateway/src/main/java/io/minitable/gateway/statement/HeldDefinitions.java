@@ -106,6 +106,17 @@ public final class HeldDefinitions {
         return FIRST_ORDINAL + position;
     }
 
+    /** Makes its truncations mean the tables that have their names now. Returns whether one of those is another than before. */
+    public boolean follow(Catalog now) {
+        List<Step> before = List.copyOf(steps);
+        steps.replaceAll(step -> now.table(step.name())
+                .filter(_ -> step.change().hasTruncateTable() && !isHeld(step.tableId()))
+                .map(table -> new Step(step.change(), table.id(), step.made(), step.user()))
+                .orElse(step));
+        applied = null;
+        return !steps.equals(before);
+    }
+
     public List<Step> steps() {
         return Collections.unmodifiableList(steps);
     }

@@ -58,7 +58,7 @@ final class OwnRows implements AutoCloseable {
         if (unseen.isEmpty()) {
             return wanted.isEmpty() ? NONE : read(context, wanted);
         } else if (held.isImplicit()) {
-            context.commitHeld();
+            context.commitEarly();
             return NONE;
         }
         throw SqlState.FEATURE_NOT_SUPPORTED.error(

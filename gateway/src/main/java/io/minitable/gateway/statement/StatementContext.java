@@ -120,8 +120,7 @@ public final class StatementContext {
     }
 
     /**
-     * Outside a block, commits what the transaction holds, and returns the commit timestamp, or 0 if nothing was written. If more
-     * statements follow, they can no longer be undone together with these.
+     * Outside a block, commits what the transaction holds, and returns the commit timestamp, or 0 if no row was written.
      */
     public long commitHeld() {
         try {
@@ -132,18 +131,28 @@ public final class StatementContext {
         }
     }
 
+    /**
+     * The same, for a statement that has yet to do its work, and cannot while those writes are held. If that has truncated tables, it fails
+     * with 42P01, so that the statement is bound anew.
+     */
+    public void commitEarly() {
+        boolean truncates = !isInBlock() && held().definitions().count() > 0;
+        commitHeld();
+        if (truncates) {
+            throw SqlState.UNDEFINED_TABLE.error("a table was truncated while this statement was planned");
+        }
+    }
+
     /** A context for other work within the time of this statement, whose writes do not keep this one from starting again. */
     StatementContext sibling() {
         return new StatementContext(services, session, namespace, cancellation);
     }
 
-    /** Outside a block, commits what the transaction holds if a write to this table cannot join it. */
-    public void prepareToWrite(io.minitable.client.Table table) {
-        if (!held().isEmpty()
+    /** Whether a write to this table cannot join those that a query string or a pipeline holds. */
+    public boolean mustCommitBefore(io.minitable.client.Table table) {
+        return !held().isEmpty()
                 && !isInBlock()
-                && !(session.transaction().spansStatements() && held().takes(table, services.spools()))) {
-            commitHeld();
-        }
+                && !(session.transaction().spansStatements() && held().takes(table, services.spools()));
     }
 
     /** For a statement that reads these rows' commit timestamps. A block is refused if it has written one, and any other transaction commits. */
@@ -153,7 +162,7 @@ public final class StatementContext {
         } else if (isInBlock()) {
             throw noTimestampYet();
         }
-        commitHeld();
+        commitEarly();
     }
 
     public static MinitableException noTimestampYet() {

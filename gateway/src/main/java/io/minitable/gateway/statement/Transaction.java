@@ -59,7 +59,7 @@ public final class Transaction {
         }
     }
 
-    /** Commits the rows of an implicit block. */
+    /** Commits an implicit block. */
     public interface Committer {
         /** Returns the commit timestamp, or 0 if nothing was written. */
         long commit(HeldBlock block, StatementContext context);
@@ -243,6 +243,11 @@ public final class Transaction {
     /** Whether the running statement's writes have to be committed together with others. */
     public boolean holdsNextWrite() {
         return !endsWithStatement() || !held.isEmpty();
+    }
+
+    /** Whether a TRUNCATE outside a block is held, for the rows that may follow. It must come before all the rows. */
+    public boolean holdsNextTruncation() {
+        return spansStatements() && holdsNextWrite() && !held.hasRows() && !isRepeatable();
     }
 
     public HeldBlock held() {

@@ -43,7 +43,9 @@ final class Delivery {
         this.context = context;
         this.table = context.source(stored);
         this.returning = returning;
-        context.prepareToWrite(table);
+        if (context.mustCommitBefore(table)) {
+            context.commitEarly();
+        }
     }
 
     Table table() {
@@ -64,7 +66,7 @@ final class Delivery {
 
     /** For a statement that no commit could hold. What the transaction has held so far is committed first. */
     void goRowByRow() {
-        context.commitHeld();
+        context.commitEarly();
         isRowByRow = true;
     }
 
@@ -108,7 +110,10 @@ final class Delivery {
         boolean isAtomic = !isRowByRow && context.session().transaction().commitsAtomically();
         boolean mustTry = isAtomic && returning != null && returning.mayFail();
         // Holding folds the changes to one key, and tells which rows RETURNING will really be computed from.
-        boolean mustHold = context.isInBlock() || held != null || (isAtomic && repeatsKeys);
+        boolean mustHold = context.isInBlock()
+                || held != null
+                || !context.held().definitions().steps().isEmpty()
+                || (isAtomic && repeatsKeys);
         if ((mustHold || mayHold() || (mustTry && revision.equals(Sender.Revision.DROP)))
                 && tryHold(changes, revision, mustHold)) {
             finishHeld();

@@ -9,12 +9,9 @@ import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
-import io.minitable.rpc.Messages;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.CommitHome;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
@@ -28,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits the rows that a transaction holds. The context must be outside any block. */
 public final class HeldCommit {
-    /** A table can be truncated again while the commit starts over. */
-    private static final int MAX_CATALOGS_TRIED = 100;
-
     /** Held rows, and the table that gets them: their own, or one with the same columns that stands in for it. */
     public record Target(Written written, Stored table) {
         public static Target of(Written written) {
@@ -73,38 +67,9 @@ public final class HeldCommit {
         return AtomicCommit.run(context, parts, home);
     }
 
-    /**
-     * Commits the writes of a query string or a pipeline. If a table has been truncated since its statements ran, they count as made after
-     * that, as they would if they had been sent at once, and had met the truncation.
-     */
-    public static long commitImplicit(HeldBlock block, StatementContext context) {
-        List<Target> targets = block.due().values().stream().map(Target::of).toList();
-        for (int attempt = 1; ; attempt++) {
-            try {
-                List<Target> present = targets;
-                return AtomicCommit.neverOvertaken(() -> commit(context, present, null));
-            } catch (MinitableException failure) {
-                if (!failure.is(SqlState.UNDEFINED_TABLE) || attempt == MAX_CATALOGS_TRIED) {
-                    throw failure;
-                }
-                Catalog now = context.confirmedCatalog();
-                List<Target> moved =
-                        targets.stream().map(target -> following(target, now)).toList();
-                if (moved.equals(targets)) {
-                    throw failure;
-                }
-                targets = moved;
-            }
-        }
-    }
-
-    private static Target following(Target target, Catalog now) {
-        Stored table = target.table();
-        return now.table(table.name())
-                .filter(named -> now.table(table.id()).isEmpty()
-                        && Messages.of(named.schema()).equals(Messages.of(table.schema())))
-                .map(named -> new Target(target.written(), new Stored(table.name(), named.id(), named.schema())))
-                .orElse(target);
+    /** The same for the rows of a query string or a pipeline, which are computed again in place of a failure. */
+    public static long commitImplicit(StatementContext context, List<Target> targets) {
+        return AtomicCommit.neverOvertaken(() -> commit(context, targets, null));
     }
 
     /** Fails as the tablets would, if a block's rows were sent now. It changes nothing. */

@@ -101,7 +101,8 @@ final class SpooledRows implements HeldRows {
         boolean applies = net.map(earlier -> NetChanges.follows(earlier, change))
                 .orElseGet(() -> Premise.holds(change.write(), storedVersion));
         if (!applies) {
-            net.ifPresent(same -> append(statement, Effect.UNAPPLIED, change, same));
+            net.filter(_ -> !statement.revision.failsOnMiss())
+                    .ifPresent(same -> append(statement, Effect.UNAPPLIED, change, same));
             return false;
         }
         if (!change.leavesRow()) {

@@ -80,10 +80,9 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** Runs some of the first statements, perhaps none, and returns how many. The others have had no effect. */
     public final int run(Progress progress) {
-        boolean _ = progress.await(() -> {
-            context.prepareToWrite(table);
-            return true;
-        });
+        if (context.mustCommitBefore(table)) {
+            return 0;
+        }
         try (held;
                 oldRows) {
             return send(progress);
