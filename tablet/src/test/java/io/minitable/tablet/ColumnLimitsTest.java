@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Micros;
 import io.minitable.core.TableSchema;
 import io.minitable.core.ValueRange;
+import io.minitable.protocol.CommitRequest;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TailRow;
 import io.minitable.protocol.TailsReply;
@@ -16,6 +20,7 @@ import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.VirtualServers.Server;
 import java.time.Duration;
 import java.time.Instant;
@@ -182,6 +187,50 @@ class ColumnLimitsTest {
                 .filter(row -> TailRows.existsAt(row, timestamp))
                 .map(row -> (long) row.getSize())
                 .toList();
+    }
+
+    @Test
+    void aTailStaysBelowAHeldCommitAndHasALargeOneBeforeItIsDrained() {
+        long last = 20_000;
+        long before = write(put(last, 1_000_000));
+        awaitReply(before, _ -> true);
+        var commit = new CommitRequests(1, 0, before + Micros.PER_SECOND);
+        for (long first = 0; first < last; first += 2_000) {
+            cluster.write(commit.stage(LongStream.range(first, first + 2_000)
+                    .mapToObj(key -> put(key, 1))
+                    .toList()));
+        }
+        cluster.write(commit.stage(put(last, 2_000_000)));
+        long timestamp = step(commit.hold()).getHeldAt();
+        write(put(-1, 1));
+        assertThat(ask(cluster.leader(0), AMOUNT, before).getThrough()).isLessThan(timestamp);
+
+        Server leader = cluster.leader(0);
+        step(commit.decide(timestamp));
+        // Without them the drain cannot go on.
+        cluster.servers.stream().filter(server -> !server.equals(leader)).forEach(server -> server.process.freeze());
+        cluster.world.runFor(Duration.ofMillis(100));
+
+        TailsReply reply = ask(leader, AMOUNT, before);
+        assertThat(leader.rowsAround(0)).hasSizeLessThan((int) last);
+        assertThat(reply.getThrough()).isGreaterThanOrEqualTo(timestamp);
+        assertThat(sizesAt(timestamp - 1, reply)).containsExactly(1_000_000L);
+        assertThat(sizesAt(timestamp, reply)).contains(2_000_000L).doesNotContain(1_000_000L);
+
+        cluster.servers.stream().filter(server -> !server.equals(leader)).forEach(server -> server.process.thaw());
+        cluster.until(() ->
+                leader.holds(0, tablet -> tablet.view().get(Requests.key(last)).commitTimestamp() == timestamp));
+        assertThat(sizesAt(timestamp, ask(leader, AMOUNT, before))).containsOnlyOnce(2_000_000L);
+    }
+
+    private CommitState step(CommitStep step) {
+        CommitRequest request = CommitRequest.newBuilder()
+                .setTableId(TABLE)
+                .setTabletId(Requests.TABLET)
+                .setKey(Requests.key(0).toByteString())
+                .setStep(step)
+                .build();
+        return cluster.call(cluster.leader(0), TabletMethods.COMMIT, request).getState();
     }
 
     @Test

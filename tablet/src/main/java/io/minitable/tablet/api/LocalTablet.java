@@ -41,7 +41,7 @@ public interface LocalTablet {
     /** The commits that have so many captured changes here that they are worth sending ahead, and none of them in the change log yet. */
     List<LargeCommit> largeCommits();
 
-    /** The first of the changes of one of the {@link #largeCommits} to these keys in the band, up to about so many bytes. */
+    /** The first of the changes that a committed part has yet to make to these keys in the band, up to about so many bytes. */
     ComingChanges comingChanges(CommitId commit, KeyRange keys, HashBand band, int maxBytes);
 
     /** The timestamp of the last entry. The time after it, up to {@link #last}, was closed without one. */

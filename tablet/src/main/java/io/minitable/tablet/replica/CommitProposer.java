@@ -9,6 +9,7 @@ import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletCommand.Commits;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
@@ -40,9 +41,13 @@ final class CommitProposer {
     static final int ENTRIES_IN_FLIGHT = 3;
 
     /** A drain is applied in one go, on the loop that all of a node's tablets share. */
-    private static final int DRAIN_KEYS = 2048;
+    private static final int DRAIN_KEYS = 1024;
 
     private static final int DRAIN_BYTES = 1 << 20;
+    /** A part with more keys or bytes is drained in {@link DrainTurns}. */
+    private static final int SMALL_KEYS = 128;
+
+    private static final int SMALL_BYTES = 128 << 10;
 
     /** Silence is counted in checks, so a leader that was paused does not blame the coordinators. */
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
@@ -58,6 +63,14 @@ final class CommitProposer {
 
     private record Waiting(Commits.Step step, CompletableFuture<CommitState> result) {}
 
+    private record Due(CommitPart part, long timestamp) {
+        void addTo(Commits.Builder work, int keys) {
+            work.addDrains(part.id())
+                    .setDrainTo(Math.max(work.getDrainTo(), timestamp))
+                    .setDrainKeys(Math.min(DRAIN_KEYS, work.getDrainKeys() + keys));
+        }
+    }
+
     private final Loop loop;
     private final ProposalTurns turns;
     private final Replicas replicas;
@@ -72,6 +85,7 @@ final class CommitProposer {
     private Loop.@Nullable Timer drainTimer;
     private boolean proposesSoon;
     private boolean checksSoon;
+    private boolean awaitsTurn;
 
     CommitProposer(Loop loop, ProposalTurns turns, Replicas replicas, Replica replica) {
         this.loop = loop;
@@ -105,11 +119,12 @@ final class CommitProposer {
 
     private CommitStep withTimeToSend(CommitStep step) {
         CommitPart part = parts.get(step.getCommit());
-        return part == null || !step.hasHold()
+        return part == null || !step.hasHold() || !(PartTimes.goesAhead(part) || PartTimes.isShownAhead(part))
                 ? step
                 : step.toBuilder()
                         .setHold(step.getHold().toBuilder()
-                                .setLeadMicros(step.getHold().getLeadMicros() + PartTimes.sendingMicros(part)))
+                                .setLeadMicros(step.getHold().getLeadMicros()
+                                        + PartTimes.sendingMicros(step.getCommit(), replicas.leading())))
                         .build();
     }
 
@@ -171,7 +186,7 @@ final class CommitProposer {
         addLapses(work);
         addDrains(work);
         if (work.getStepsCount() > 0 || work.getDrainsCount() > 0) {
-            log(work.setDrainKeys(DRAIN_KEYS).setDrainBytes(DRAIN_BYTES).build(), packed);
+            var _ = log(work, packed);
         }
     }
 
@@ -184,8 +199,37 @@ final class CommitProposer {
         }
     }
 
-    /** Names the parts that are due, also by the entry's own steps, and sets the timer for the next. Small ones go first. */
+    /** Names what need not wait for a turn: small parts, and the captured rows of others, if those are few and so hold frontiers back. */
     private void addDrains(Commits.Builder work) {
+        for (Due due : dueParts(work)) {
+            CommitPart part = due.part();
+            boolean isSmall = part.size() <= SMALL_KEYS && part.bytes() <= SMALL_BYTES;
+            if (!isSmall && !PartTimes.hasFewCapturedRows(part)) {
+                askForTurn();
+            } else if (inFlight.stream()
+                    .noneMatch(logged -> logged.getDrainsList().contains(part.id()))) {
+                due.addTo(work, isSmall ? part.size() : part.capturedSize());
+            }
+        }
+    }
+
+    private void askForTurn() {
+        if (!awaitsTurn) {
+            awaitsTurn = true;
+            replicas.drainTurns().take(() -> {
+                awaitsTurn = false;
+                Commits.Builder work = Commits.newBuilder();
+                if (replica.leading() && inFlight.size() < ENTRIES_IN_FLIGHT) {
+                    dueParts(work).forEach(due -> due.addTo(work, due.part().size()));
+                }
+                return work.getDrainsCount() == 0 ? Futures.done() : log(work, List.of());
+            });
+        }
+    }
+
+    /** The parts that are due, also by the entry's own steps, with small ones first. It sets the timer for the next. */
+    private List<Due> dueParts(Commits.Builder work) {
+        List<Due> due = new ArrayList<>();
         Map<CommitId, Long> told = new HashMap<>();
         for (Commits.Step logged : work.getStepsList()) {
             CommitStep step = logged.getStep();
@@ -205,7 +249,7 @@ final class CommitProposer {
             if (nowMicros == 0
                     || dueMicros <= Math.max(nowMicros, replica.last())
                     || dueMicros > nowMicros + MAX_WAIT_MICROS) {
-                work.addDrains(part.id()).setDrainTo(Math.max(work.getDrainTo(), timestamp));
+                due.add(new Due(part, timestamp));
             } else {
                 nextMicros = Math.min(nextMicros, dueMicros);
             }
@@ -213,6 +257,7 @@ final class CommitProposer {
         if (nextMicros != Long.MAX_VALUE) {
             drainAfter(Duration.of(nextMicros - nowMicros, ChronoUnit.MICROS));
         }
+        return due;
     }
 
     /** That of a tell or a decision, which is 0 for an abort. */
@@ -235,9 +280,10 @@ final class CommitProposer {
         drainTimer = loop.schedule(wait, this::propose);
     }
 
-    private void log(Commits work, List<Waiting> packed) {
+    private CompletableFuture<?> log(Commits.Builder draft, List<Waiting> packed) {
+        Commits work = draft.setDrainBytes(DRAIN_BYTES).build();
         inFlight.add(work);
-        replica.proposer()
+        CompletableFuture<?> applied = replica.proposer()
                 .commandWithResults(TabletCommand.newBuilder().setCommits(work))
                 .whenComplete((results, failure) -> {
                     inFlight.remove(work);
@@ -254,6 +300,7 @@ final class CommitProposer {
         if (inFlight.contains(work)) {
             proposeSoon();
         }
+        return applied;
     }
 
     private static void answer(CompletableFuture<CommitState> answer, WriteResult result) {

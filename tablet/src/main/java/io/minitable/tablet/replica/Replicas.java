@@ -68,6 +68,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final TransferPace pace;
     private final ProposalTurns turns;
     private final Worker sender;
+    private final DrainTurns drainTurns;
     private final Pins pins;
     private final Mender mender;
     private final NodeTime time;
@@ -99,6 +100,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
+        this.drainTurns = new DrainTurns(environment.loop());
         this.pins = new Pins(environment);
         this.mender = new Mender(environment, this, store);
         mender.serve();
@@ -187,6 +189,10 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     public NodeTime time() {
         return time;
+    }
+
+    DrainTurns drainTurns() {
+        return drainTurns;
     }
 
     public Pins pins() {

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's state machine: it applies the entries of a tablet's log to the store. */
 public final class Tablet {
+
     private final Store store;
     private final RetryRecords retries;
     private final ChangeTail tail;
@@ -71,6 +72,7 @@ public final class Tablet {
     private long unchangedSince;
     private ClockEra era;
     private Consumer<List<Change>> watcher = _ -> {};
+    private boolean isWatched;
 
     /**
      * The outcome of one entry.
@@ -470,6 +472,7 @@ public final class Tablet {
                 outcomes.cutAt(key),
                 tail.copy());
         child.watcher = watcher;
+        child.isWatched = isWatched;
         return child;
     }
 
@@ -479,10 +482,16 @@ public final class Tablet {
      */
     public void watch(Consumer<List<Change>> replacement) {
         watcher = replacement;
+        isWatched = true;
     }
 
     public void unwatch() {
         watcher = _ -> {};
+        isWatched = false;
+    }
+
+    public boolean isWatched() {
+        return isWatched;
     }
 
     public Consumer<List<Change>> watcher() {

@@ -7,10 +7,14 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.TailRows;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.pin.ReadKeys;
+import io.minitable.tablet.replica.PartTimes;
 import io.minitable.tablet.replica.Replica;
+import io.minitable.tablet.state.CommitPart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,7 +36,11 @@ final class TableTails {
     /** Scans that only renew another are each followed by a pause so many times as long. */
     private static final int PAUSE_PER_RENEWAL = 20;
 
+    /** How long a reply waits for small commits that are under way. A gateway would take longer to ask again. */
+    private static final Duration COMMIT_PATIENCE = Duration.ofMillis(50);
+
     private final TableSchema schema;
+    private final CommitPreviews previews;
     private final Environment environment;
 
     /** Has one thread, which alone touches a tail once it is scanned. */
@@ -52,6 +60,7 @@ final class TableTails {
     TableTails(TableSchema schema, Worker folder, Environment environment) {
         this.schema = schema;
         this.folder = folder;
+        this.previews = new CommitPreviews(folder);
         this.environment = environment;
         this.renewAtNanos = now();
     }
@@ -163,12 +172,42 @@ final class TableTails {
         }
     }
 
-    /** The reply has every write that the tablets have applied by now. */
+    void previewCommits() {
+        previews.advance(() -> led.stream()
+                .filter(replica ->
+                        replica.isServing() && !replica.tablet().parts().isEmpty())
+                .flatMap(replica ->
+                        scanFor(replica, Long.MAX_VALUE)
+                                .map(scan -> new CommitPreviews.Watched(replica, scan))
+                                .stream())
+                .toList());
+    }
+
+    /** The reply has every write that the tablets have applied by now and, as a rule, every commit that may lie below those. */
     CompletableFuture<TailsReply> reply(TailsRequest request) {
+        List<CompletableFuture<Void>> commits = new ArrayList<>();
+        for (Replica replica : led) {
+            List<CommitPart> small = ReadKeys.all().pendingUpTo(replica.tablet().parts(), replica.last()).stream()
+                    .filter(part -> !PartTimes.isShownAhead(part))
+                    .toList();
+            if (!small.isEmpty()) {
+                commits.add(replica.awaitParts(ReadKeys.all(), small));
+            }
+        }
+        return commits.isEmpty()
+                ? replyNow(request)
+                : CompletableFuture.anyOf(
+                                Futures.all(commits), environment.loop().after(COMMIT_PATIENCE))
+                        .handle((_, _) -> request)
+                        .thenCompose(this::replyNow);
+    }
+
+    private CompletableFuture<TailsReply> replyNow(TailsRequest request) {
         List<TailReport.Part> parts = new ArrayList<>();
         for (Replica replica : led) {
             scanFor(replica, request.getWantedSince())
-                    .ifPresent(scan -> parts.add(new TailReport.Part(scan, replica.range(), wholeThrough(replica))));
+                    .ifPresent(
+                            scan -> parts.add(new TailReport.Part(scan, replica.range(), wholeThrough(replica, scan))));
         }
         parts.forEach(part -> part.scan().fold(folder));
         boolean isScanning = parts.size() < led.size();
@@ -178,9 +217,9 @@ final class TableTails {
         });
     }
 
-    /** The watcher hears of a commit's rows only as they are drained, which is after their timestamp. */
-    private static long wholeThrough(Replica replica) {
-        return replica.tablet().parts().all().stream()
+    /** The watcher hears of a commit's rows only as they are drained, which is after their timestamp, unless it was previewed. */
+    private long wholeThrough(Replica replica, FollowedScan scan) {
+        return previews.missing(new CommitPreviews.Watched(replica, scan), replica.last()).stream()
                 .mapToLong(part -> part.earliest() - 1)
                 .reduce(replica.last(), Math::min);
     }

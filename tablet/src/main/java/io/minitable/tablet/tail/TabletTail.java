@@ -96,7 +96,10 @@ final class TabletTail {
         void remove(Change change, RemovedRows removed) {
             TailRow row = rows.remove(change.key());
             if (row != null) {
-                removed.add(row, change.timestamp());
+                // A commit's row that was shown ahead comes again with its drain.
+                if (row.getCommitTimestamp() != change.timestamp()) {
+                    removed.add(row, change.timestamp());
+                }
                 bytes -= TailRows.bytes(row);
                 edits++;
             }

@@ -7,6 +7,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.tablet.replica.PartTimes;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class TailService {
         var service = new TailService(environment, replicas);
         environment.rpc().serve(QueryMethods.TAILS, service::serve);
         environment.loop().every(INTERVAL, service::maintain);
+        replicas.onCommitsChange(service::noteCommits);
     }
 
     private CompletableFuture<TailsReply> serve(TailsRequest request) {
@@ -72,6 +74,15 @@ public final class TailService {
         });
     }
 
+    private void noteCommits(Replica replica) {
+        Wanted wanted = tables.get(replica.tableId());
+        if (wanted != null
+                && replica.tablet().parts().all().stream()
+                        .anyMatch(part -> part.isDecided() && PartTimes.isShownAhead(part))) {
+            environment.loop().execute(wanted.tails::previewCommits);
+        }
+    }
+
     private List<Replica> replicasOf(long tableId) {
         return replicas.serving(tableId, KeyRange.ALL)
                 .filter(replica -> !replica.isSealed())
@@ -81,6 +92,7 @@ public final class TailService {
     private void maintain(long tableId, TableTails tails) {
         tails.retain(replicasOf(tableId));
         tails.foldWhenIdle();
+        tails.previewCommits();
         if (scans < MAX_SCANS) {
             tails.scanNext(scanner).ifPresent(scan -> {
                 scans++;

@@ -29,16 +29,17 @@ class TabletTailTest {
     private static final int AMOUNT = 2;
 
     private final TabletTail tail = new TabletTail(SCHEMA, TailRows.MAX_BYTES / 2);
+    private long now;
 
     private void put(long id, String note, @Nullable Double amount) {
         Key key = Key.of(id);
         var row = new StoredRow(
-                key, 1, SCHEMA.encode(Arrays.asList(id, note, amount)).toByteArray());
-        tail.apply(new Change(key, key.hash(), 1, null, row));
+                key, ++now, SCHEMA.encode(Arrays.asList(id, note, amount)).toByteArray());
+        tail.apply(new Change(key, key.hash(), now, null, row));
     }
 
     private void delete(long id) {
-        tail.apply(new Change(Key.of(id), Key.of(id).hash(), 1, null, null));
+        tail.apply(new Change(Key.of(id), Key.of(id).hash(), ++now, null, null));
     }
 
     @Test
