@@ -1,5 +1,6 @@
 package io.minitable.sql.compute;
 
+import io.minitable.sql.function.Casts;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.JavaBody;
@@ -71,6 +72,8 @@ public final class CastBodies {
         JavaBody parsed = row -> TextValues.parse(to.kind(), row.text(0), ZoneOffset.UTC);
         if (to.is(PgType.BOOL) || to.is(PgType.UUID)) {
             return parsed;
+        } else if (to.isFixedNumeric()) {
+            return row -> Casts.readNumeric(row.text(0), to);
         }
         Pattern form =
                 Numbers.isNumber(to) ? PLAIN_NUMBER : to.is(PgType.DATE) || to.is(PgType.TIMESTAMP) ? ISO_TIME : null;

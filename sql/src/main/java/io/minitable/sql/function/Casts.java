@@ -1,5 +1,8 @@
 package io.minitable.sql.function;
 
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import io.minitable.types.value.TextValues;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.types.Coercions;
@@ -78,7 +81,7 @@ public final class Casts {
                                     Literals.cast(
                                             "{0}", SqlType.numeric(Math.max(18 - fixed.scale(), 0), fixed.scale())),
                                     fixed)
-                            + " ELSE " + Literals.cast(QUOTIENT_DIGITS, fixed) + " END",
+                            + " ELSE " + fixedNumeric(QUOTIENT_DIGITS, fixed) + " END",
                     to);
         } else if (to.is(PgType.FLOAT4) && Literals.type(from).equals("DOUBLE")) {
             return FloatArithmetic.checked(Literals.cast("{0}", to));
@@ -86,13 +89,29 @@ public final class Casts {
         return Literals.type(from).equals(Literals.type(to)) ? "{0}" : Literals.cast("{0}", to);
     }
 
-    /** Reads a numeric from a text of the argument. DuckDB lets some numbers with an exponent pass the type's precision. */
+    /**
+     * A template that reads a fixed numeric from a text, with {@link #readNumeric}. DuckDB misreads exponents and passes the type's
+     * precision, so it gets only plain digits that leave room for a carry.
+     */
+    private static String fixedNumeric(String text, SqlType to) {
+        String exact = Literals.cast(
+                InWorker.READ_NUMERIC.sql("written", Template.text(Integer.toString(to.precision())), Template.text(Integer.toString(to.scale()))), to);
+        String plain = "-?\\d{1," + (to.wholeDigits() - 1) + "}(\\.\\d{1,20})?";
+        return "invoke(lambda written: "
+                + (to.wholeDigits() < 2
+                        ? exact
+                        : "CASE WHEN regexp_full_match(written, " + Template.text(plain) + ") THEN "
+                                + Literals.cast("written", to) + " ELSE " + exact + " END")
+                + ", " + text + ")";
+    }
+
+    /** Parses a numeric exactly, rounds it to the type's scale, and only then checks its range. */
+    public static BigDecimal readNumeric(String text, SqlType to) {
+        return (BigDecimal) Folding.number((Number) TextValues.parse(PgType.NUMERIC, text, ZoneOffset.UTC), to);
+    }
+
     private static String fromDigits(String text, SqlType to) {
-        return to.isFixedNumeric()
-                ? "CASE WHEN abs(CAST({0} AS DOUBLE)) > 1e" + (to.precision() - to.scale()) + " THEN "
-                        + Template.error("22003", "numeric field overflow") + " ELSE " + Literals.cast(text, to)
-                        + " END"
-                : Literals.cast(text, to);
+        return to.isFixedNumeric() ? fixedNumeric(text, to) : Literals.cast(text, to);
     }
 
     private static String toText(SqlType from) {
@@ -153,9 +172,7 @@ public final class Casts {
         String number = "\\s*[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?\\s*";
         return switch (to.kind()) {
             case INT2, INT4, INT8, OID -> checked("\\s*[-+]?\\d+\\s*", "22P02", to);
-            case NUMERIC ->
-                "CASE WHEN regexp_full_match({0}, " + Template.text(number) + ") THEN " + fromDigits("{0}", to)
-                        + " ELSE " + invalid("22P02", to) + " END";
+            case NUMERIC -> to.isFixedNumeric() ? fixedNumeric("{0}", to) : checked(number, "22P02", to);
             case FLOAT4, FLOAT8 -> inRange(checked(number + "|(?i)\\s*(nan|[-+]?inf(inity)?)\\s*", "22P02", to), to);
             case BOOL ->
                 "CASE WHEN regexp_full_match({0}, '(?i)\\s*(t|tr|tru|true|y|ye|yes|on|1)\\s*') THEN true"
