@@ -8,12 +8,20 @@
 
 **Cause.** Each subquery has variables of its own, so `ExpressionBinder` matched such keys by their spelling.
 
-**Fix.** The left side of `IN`, `ANY` and `ALL` is now compared as it is bound. If the subqueries themselves are spelt differently but bound alike, and a grouping set leaves the key out, the query gives `0A000`.
-Taking them for the key would be wrong too: PostgreSQL tells apart `1 + 1` and `2`, or two parameters, which binding has made equal.
+**First fix.** The left side of `IN` was compared as it is bound, and subqueries that were bound alike but spelt differently gave `0A000`.
+Comparing bound trees alone is wrong too: PostgreSQL tells apart `1 + 1` and `2`, two parameters, or two aliases, which binding has made equal.
+That left `ROLLUP (g IN (SELECT …), t.g IN (SELECT …))` with two keys, `DISTINCT ON` a subquery that `ORDER BY` repeats with `42P10`, and `grouping` of an uncorrelated subquery with `42803`.
 
-**Cost.** Those last queries were answered rightly, and are refused. Subqueries with a `WITH` that is computed once or recursive are still matched only by spelling.
+**Fix.** Two subqueries are the same if their trees are equal once their variables are renumbered, and binding has dropped the same aliases, parameters and folded operations from both (`LikeSubqueries`).
+A key of `GROUP BY`, `ORDER BY` or `DISTINCT ON` is the first item or key that is the same, as in PostgreSQL. The refusal and the special case for `IN` are gone.
 
-**Tests.** `dialect/queries.sql` and `dialect/refused.sql`.
+**Not chosen.** Comparing syntax trees with resolved columns would tell `1::int` from `1`, and `public.t` from `t`, which PostgreSQL does not.
+
+**A wrong guess.** We took the exception for uncorrelated subqueries for an oversight. But PostgreSQL does keep the value of a repeated `(SELECT 7)` in subtotals, so only `grouping` matches it.
+
+**Left.** Two `EXISTS` without a `FROM` that differ only in their select lists are one key.
+
+**Tests.** `RespeltKeysTest`, which tries 15 pairs of spellings in seven places.
 
 ## A saved collation
 
@@ -24,12 +32,3 @@ Taking them for the key would be wrong too: PostgreSQL tells apart `1 + 1` and `
 **Fix.** It gives `0A000`, as `CREATE TABLE` does for a column with `COLLATE`. A text that has the collation of a `name`, such as `relname::text`, is still saved with the default one if the statement has no `COLLATE`, since refusing it would stop copies of the catalog.
 
 **Test.** `schema/saved.sql`.
-
-## Other leads
-
-The tester saw these once each, and they have no test:
-
-- `DISTINCT ON` a subquery that `ORDER BY` repeats gives `42P10`, and `grouping` of an uncorrelated subquery `42803`.
-- A computed `'9.9999e2'::numeric(4,1)` gives 999.9 in place of `22003`.
-- `ROLLUP (g IN (SELECT …), t.g IN (SELECT …))` has two keys, where PostgreSQL has one.
-- `lower(convert_from(…))` has the wrong collation.

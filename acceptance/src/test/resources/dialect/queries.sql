@@ -434,3 +434,6 @@ select g in (select 1), count(*) from generate_series(1, 3) t (g) group by g, ro
 select t.g not in (select 1), g + 1 > all (select 2), grouping(g not in (select 1)) from generate_series(1, 3) t (g) group by g, cube (g not in (select 1), t.g + 1 > all (select 2))
 select (g, 1) in (select 2, 1), g + 1 in (select 2), g + (0 + 1) in (select 2), g in (select 3) from generate_series(1, 3) t (g) group by g, rollup ((t.g, 1) in (select 2, 1), t.g + 1 in (select 2), t.g in (select 2))
 select (select t.g + 1), (select g + 2) from generate_series(1, 3) t (g) group by g, (select g + 1), rollup ((select g + 3))
+select (select g + 1) from generate_series(1, 3) t (g) group by g, rollup ((select t.g + 1))
+select not exists (select from docs d where lang = code) from langs group by code, rollup (exists (select from docs d where d.lang = langs.code))
+select (select max(bytes) from docs d) from langs group by rollup ((select max(d.bytes) from docs d))

@@ -19,9 +19,6 @@ select jsonb_agg(distinct props::jsonb) from hits
 select json_agg(e) from (select null::int) e
 select rank(100) within group (order by ms) from hits
 select l.code, r.* from langs l, lateral (select random() < 2, count(*) from docs where lang = l.code group by rollup (1)) r
-select (select g + 1) from generate_series(1, 3) t (g) group by g, rollup ((select t.g + 1))
-select not exists (select from docs where lang = code) from langs group by code, rollup (exists (select from docs where docs.lang = langs.code))
-select (select max(bytes) from docs) from langs group by rollup ((select max(docs.bytes) from docs))
 select g::text from generate_series(0, 1, 0.25) g
 select x::text from (select coalesce(n, 0) x from mixed where id = 4 intersect select 0) y
 select array_to_string(array[n, 1], ',') from mixed

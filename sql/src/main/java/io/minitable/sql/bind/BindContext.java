@@ -131,7 +131,7 @@ final class BindContext implements Typing.Session {
                 : Scalars.constant(parameterValues.get(number - 1), type);
     }
 
-    /** What constants do not show, in the order of binding: the numbers of parameters, and what {@link TwinExpressions} adds. */
+    /** What tells expressions apart in PostgreSQL and is not in their trees, in the order of binding: the numbers of parameters, operations that were folded, and the names of tables and results. */
     List<Object> spelling() {
         return spelling;
     }

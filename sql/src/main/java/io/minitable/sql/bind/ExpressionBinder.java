@@ -62,10 +62,7 @@ final class ExpressionBinder {
     private final Scope scope;
     private final Map<String, Window> windows;
     private final @Nullable TwinExpressions twins;
-    private final Map<Object, Scalar> firstSubqueries = new HashMap<>();
-
-    /** Each subquery has variables of its own. This gives the first that was written like it. */
-    private final Map<Scalar, Scalar> likeSubqueries = new HashMap<>();
+    private final LikeSubqueries subqueries = new LikeSubqueries();
 
     private boolean sawAggregate;
 
@@ -163,8 +160,9 @@ final class ExpressionBinder {
             return columns;
         }
         Scalar value = whole(item.value());
-        return List.of(new Named(Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value())), value)
-                .withCollation(collations.ofLatest()));
+        String name = Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value()));
+        context.spelling().add(value instanceof Constant ? List.of(name, value) : name);
+        return List.of(new Named(name, value).withCollation(collations.ofLatest()));
     }
 
     private List<Named> expanded(@Nullable String table) {
@@ -226,8 +224,8 @@ final class ExpressionBinder {
             case Cast cast -> cast(cast);
             case Case choice -> choice(choice);
             case InList list -> comparisons().in(list);
-            case Quantified quantified -> remembered(quantified, comparisons().quantified(quantified));
-            case Subquery subquery -> remembered(subquery, subquery(subquery));
+            case Quantified quantified -> remembered(quantified, () -> comparisons().quantified(quantified));
+            case Subquery subquery -> remembered(subquery, () -> subquery(subquery));
             case ArrayOf array -> array(bindAll(array.elements()));
             case Field field -> field(field);
             case Row _, Star _ -> throw Errors.unsupported("a whole row as a value");
@@ -236,35 +234,19 @@ final class ExpressionBinder {
         };
     }
 
-    private Scalar remembered(Expression written, Scalar value) {
+    private Scalar remembered(Expression written, Supplier<Scalar> binding) {
+        List<Object> spelling = context.spelling();
+        int start = spelling.size();
+        Scalar value = binding.get();
         if (Scalars.contains(value, Scalar.Subquery.class::isInstance)) {
-            likeSubqueries.put(value, firstSubqueries.computeIfAbsent(spellingOf(written, value), _ -> value));
+            subqueries.add(written, value, spelling.subList(start, spelling.size()));
         }
         return value;
     }
 
-    /** The left side of {@code IN} counts as it is bound, so that {@code g} and {@code t.g} are the same there. */
-    private Object spellingOf(Expression written, Scalar value) {
-        if (written instanceof Quantified test
-                && test.right() instanceof Subquery right
-                && right.kind() == SubqueryKind.SCALAR) {
-            Scalar any = test.all() ? value.children().getFirst() : value;
-            return List.of(
-                    test.operator(),
-                    test.all(),
-                    right,
-                    any.children().stream().map(this::asWritten).toList());
-        }
-        return written;
-    }
-
-    /** Is equal for two expressions that are written the same, even if they have subqueries or call {@code random()}. */
-    Scalar asWritten(Scalar value) {
-        Scalar first = likeSubqueries.get(value);
-        if (first != null) {
-            return first;
-        }
-        return PlanFunction.DRAW.is(value) ? asWritten(value.children().getFirst()) : value.map(this::asWritten);
+    /** See {@link LikeSubqueries#identityOf}. */
+    Scalar identityOf(Scalar value) {
+        return subqueries.identityOf(value);
     }
 
     private ComparisonBinder comparisons() {
@@ -330,9 +312,12 @@ final class ExpressionBinder {
         };
     }
 
+    /** Keeps the spelling of an operator or a function that has become a constant. */
     private Scalar noted(Scalar result, String name, List<Scalar> operands) {
-        if (twins != null && result instanceof Constant) {
-            twins.noteFolded(name, operands);
+        if (result instanceof Constant) {
+            context.spelling().add(name);
+            operands.forEach(operand -> context.spelling()
+                    .add(operand instanceof Constant constant ? String.valueOf(constant.value()) : operand));
         }
         return result;
     }

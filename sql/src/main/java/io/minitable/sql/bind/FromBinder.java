@@ -72,6 +72,11 @@ final class FromBinder {
     /** Only functions and {@code LATERAL} subqueries see {@code lateral}, the items to their left. */
     private Source item(FromItem item, Scope lateral) {
         context.budget().countSource();
+        if (item instanceof Aliased aliased) {
+            context.spelling().add(List.of(aliased.alias(), aliased.columns()));
+        } else if (item instanceof TableName table) {
+            context.spelling().add(table.name().name());
+        }
         return context.budget().enter(() -> switch (item) {
             case TableName table -> table(table);
             case Derived derived -> new Source(derived(derived.query(), derived.lateral() ? lateral : outer), Map.of());

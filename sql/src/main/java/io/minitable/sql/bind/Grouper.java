@@ -31,7 +31,7 @@ final class Grouper {
     private final Relation input;
     private final Set<Variable> inputColumns;
     private final Function<Expression, Scalar> bindKey;
-    private final UnaryOperator<Scalar> asWritten;
+    private final UnaryOperator<Scalar> identityOf;
     private final Lifter keys;
     private final Lifter aggregates;
     private final List<List<Variable>> sets;
@@ -41,12 +41,12 @@ final class Grouper {
             Relation input,
             List<Expression> groupBy,
             Function<Expression, Scalar> bindKey,
-            UnaryOperator<Scalar> asWritten) {
+            UnaryOperator<Scalar> identityOf) {
         this.context = context;
         this.input = input;
         this.inputColumns = Set.copyOf(input.columns());
         this.bindKey = bindKey;
-        this.asWritten = asWritten;
+        this.identityOf = identityOf;
         this.keys = new Lifter(context, _ -> false);
         this.aggregates = new Lifter(context, _ -> false);
         this.sets = product(groupBy.stream().map(this::expand).toList());
@@ -98,11 +98,10 @@ final class Grouper {
     }
 
     Scalar rewrite(Scalar scalar) {
-        Optional<Variable> key = keyFor(scalar);
+        Optional<Variable> key = isComputedOnce(scalar) ? keys.find(scalar) : keyFor(scalar);
         if (key.isPresent() && !(scalar instanceof Constant)) {
             return key.get();
         }
-        refuseRespeltKey(scalar);
         return switch (scalar) {
             case Aggregate aggregate -> aggregates.variableFor(checked(aggregate));
             case Variable variable -> ungrouped(variable);
@@ -111,33 +110,19 @@ final class Grouper {
         };
     }
 
-    /** An expression stands for a key that is written the same, even if that has a subquery or calls {@code random()}. */
+    /** PostgreSQL runs a subquery that uses no column before the rows are grouped, so a repeat of such a key keeps its value in subtotals. */
+    private static boolean isComputedOnce(Scalar scalar) {
+        return !Scalars.isVolatile(scalar) && Trees.variables(scalar).isEmpty();
+    }
+
+    /** An expression stands for a key that is the same, even if that has a subquery or calls {@code random()}. */
     private Optional<Variable> keyFor(Scalar scalar) {
         return keys.find(scalar)
                 .or(() -> keys.lifted().stream()
-                        .filter(key -> Scalars.isVolatile(key.value())
-                                || (Scalars.contains(key.value(), Scalar.Subquery.class::isInstance)
-                                        && !Trees.variables(key.value()).isEmpty()))
-                        .filter(key -> asWritten.apply(key.value()).equals(asWritten.apply(scalar)))
+                        .filter(key -> !Trees.isMovable(key.value()))
+                        .filter(key -> identityOf.apply(key.value()).equals(identityOf.apply(scalar)))
                         .map(Binding::variable)
                         .findFirst());
-    }
-
-    /** Whether PostgreSQL takes it for the key, and so makes it NULL in subtotals, depends on aliases and constants that binding has dropped. */
-    private void refuseRespeltKey(Scalar scalar) {
-        if (sets.size() == 1 || !Scalars.contains(scalar, Scalar.Subquery.class::isInstance)) {
-            return;
-        }
-        for (Binding key : keys.lifted()) {
-            if (Scalars.contains(key.value(), Scalar.Subquery.class::isInstance)
-                    && !sets.stream().allMatch(set -> set.contains(key.variable()))
-                    && !asWritten.apply(key.value()).equals(asWritten.apply(scalar))
-                    && Outlines.of(key.value()).equals(Outlines.of(scalar))) {
-                throw Errors.unsupported(
-                        "a subquery that a grouping set spells differently",
-                        "Spell both alike, or group by its position in the select list.");
-            }
-        }
     }
 
     /** A whole item of the select list, where a constant that is a key is NULL in the groupings that leave it out. */

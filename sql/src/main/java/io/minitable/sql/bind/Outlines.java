@@ -1,5 +1,7 @@
 package io.minitable.sql.bind;
 
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -9,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Numbers the variables of each subquery from the start, so that two which compute the same in the same way are equal. */
+/** Numbers the variables of each subquery from the start, and drops the numbers of its draws, common tables and recursions. So two that compute the same in the same way are equal. */
 final class Outlines {
     private final Map<Variable, Variable> numbered = new HashMap<>();
 
@@ -20,8 +22,12 @@ final class Outlines {
         return Trees.replace(
                 value,
                 part -> part instanceof Scalar.Subquery subquery
-                        ? subquery.withRelation(new Outlines().outline(subquery.relation()))
-                        : part);
+                        ? subquery.withRelation(new Outlines().outline(CommonUse.unmarked(subquery.relation())))
+                        : undrawn(part));
+    }
+
+    private static Scalar undrawn(Scalar part) {
+        return PlanFunction.DRAW.is(part) ? part.children().getFirst() : part;
     }
 
     private Relation outline(Relation query) {
@@ -31,14 +37,16 @@ final class Outlines {
                             numbered.putIfAbsent(column, new Variable(-1 - numbered.size(), "", column.type())));
         }
         return Trees.rewrite(
-                Trees.replaceAll(query, part -> part instanceof Variable variable ? renamed(variable) : part),
+                Trees.replaceAll(query, part -> part instanceof Variable variable ? renamed(variable) : undrawn(part)),
                 this::withRenamedColumns);
     }
 
     private Relation withRenamedColumns(Relation operator) {
         return switch (operator) {
             case Relation.Scan scan -> new Relation.Scan(scan.table(), renamed(scan.columns()), scan.samplePercent());
-            case Relation.Raw raw -> new Relation.Raw(raw.sql(), renamed(raw.columns()));
+            case Relation.Raw raw -> new Relation.Raw("", renamed(raw.columns()));
+            case Relation.Recursion rounds ->
+                new Relation.Recursion("", rounds.all(), rounds.seed(), rounds.step(), renamed(rounds.columns()));
             case Relation.Values values -> new Relation.Values(renamed(values.columns()), values.rows());
             case Relation.Project project -> new Relation.Project(project.input(), rebound(project.bindings()));
             case Relation.Windowing windowing ->

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import java.util.LinkedHashMap;
 import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
@@ -41,8 +42,9 @@ final class SelectBinder {
     private final Scope scope;
     private final ExpressionBinder expressions;
     private final List<Named> items = new ArrayList<>();
-    /** The select list as written, so that a repeated expression is the same one even if it has a subquery. */
-    private final List<Map.Entry<Expression, Scalar>> written = new ArrayList<>();
+
+    /** The first item or key that each expression was, by its text and by its {@linkplain LikeSubqueries#identityOf identity}. */
+    private final Map<Object, Scalar> firstAlike = new LinkedHashMap<>();
 
     private Relation relation;
     private List<SortKey> order = List.of();
@@ -61,11 +63,12 @@ final class SelectBinder {
     }
 
     Ordered bind(List<Ordering> orderBy) {
+        boolean hasKeys = !(orderBy.isEmpty() && select.groupBy().isEmpty() && select.distinctOn().isEmpty());
         for (Query.Item item : select.items()) {
             items.addAll(expressions.item(item));
             Budget.checkColumns(items.size());
-            if (!(item.value() instanceof Star)) {
-                written.add(Map.entry(item.value(), items.getLast().value()));
+            if (hasKeys && !(item.value() instanceof Star)) {
+                Scalar _ = firstLike(item.value(), items.getLast().value());
             }
         }
         if (hasGroupingSets()) {
@@ -179,16 +182,14 @@ final class SelectBinder {
                                                         .toList(),
                                                 parts.getFirst())
                                         .orElseGet(() -> expressions.bind(expression));
-                            default -> {
-                                Scalar bound = expressions.whole(expression);
-                                yield written.stream()
-                                        .filter(item ->
-                                                withoutCollate(item.getKey()).equals(expression))
-                                        .map(Map.Entry::getValue)
-                                        .findFirst()
-                                        .orElse(bound);
-                            }
+                            default -> firstLike(expression, expressions.whole(expression));
                         });
+    }
+
+    /** A key is the first item that is the same expression, or else the first such key. */
+    private Scalar firstLike(Expression written, Scalar bound) {
+        Scalar first = firstAlike.computeIfAbsent(expressions.identityOf(bound), _ -> bound);
+        return firstAlike.computeIfAbsent(withoutCollate(written), _ -> first);
     }
 
     /** {@code COLLATE} makes a name an expression, in which it means an input column and not a result of that name. */
@@ -224,7 +225,7 @@ final class SelectBinder {
         items.replaceAll(item -> item.withValue(rewrite.apply(item.value())));
         order = SortKey.mapAll(order, rewrite);
         distinctOn = distinctOn.stream().map(rewrite).toList();
-        written.replaceAll(item -> Map.entry(item.getKey(), rewrite.apply(item.getValue())));
+        firstAlike.replaceAll((_, value) -> rewrite.apply(value));
     }
 
     private void group() {
@@ -232,9 +233,9 @@ final class SelectBinder {
             return;
         }
         unnestGroupedSets();
-        Map<Scalar, Scalar> firstKeys = new HashMap<>();
         Grouper grouper = new Grouper(
-                context, relation, select.groupBy(), key -> groupKey(key, firstKeys), expressions::asWritten);
+                context, relation, select.groupBy(), key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)), expressions::identityOf);
+        firstAlike.clear();
         Scalar having = select.having() == null
                 ? Constant.TRUE
                 : grouper.rewrite(context.typing()
@@ -245,12 +246,6 @@ final class SelectBinder {
         rewriteResults(grouper::rewriteItem);
         relation = grouper.aggregation();
         filter(having);
-    }
-
-    /** Keys that are written alike are one, unless they are separate results, as in {@code SELECT random(), random() … GROUP BY 1, 2}. */
-    private Scalar groupKey(Expression expression, Map<Scalar, Scalar> firstKeys) {
-        Scalar key = expressions.requirePlain("GROUP BY", reference("GROUP BY", expression));
-        return results().anyMatch(key::equals) ? key : firstKeys.computeIfAbsent(expressions.asWritten(key), _ -> key);
     }
 
     /** A set that is grouped by makes its rows before the grouping, and any other after it. */

@@ -26,13 +26,6 @@ final class TwinExpressions {
         this.context = context;
     }
 
-    /** Hears of an operator or a function that has become a constant. */
-    void noteFolded(String name, List<Scalar> operands) {
-        context.spelling().add(name);
-        operands.forEach(operand -> context.spelling()
-                .add(operand instanceof Constant constant ? String.valueOf(constant.value()) : operand));
-    }
-
     /** A constant operand stays one, as some functions need that. */
     Scalar operand(Supplier<Scalar> binder) {
         int start = context.spelling().size();
