@@ -54,3 +54,19 @@ scans: select * from drill_list join (select url from drill_docs order by bytes 
 scans: select count(*) from drill_docs d where exists (select count(*) from drill_list l where l.url = d.url)
 scans: select count(*) from drill_docs where split_part(url, '/', 2) = '7' or host = 'h1'
 scans: select count(*) from drill_docs where substring(url from '([^/h]+)') = '17'
+-- Keys that are computed from constants. The second half has functions that only DuckDB computes.
+select status from drill_docs where url = lower('H17/3')
+select status from drill_docs where 'h1' || length(md5('1')) / 8 || '/' || trim(' 3 ') = url
+select url from drill_docs where url in (concat('h', 3, '/', 4), replace('https://h35/7', 'https://', ''), format('h%s/%s', 9, 9), nullif('a', 'a'))
+select url from drill_docs where url = any (string_to_array('h1/1,h22/2,h44/4', ','))
+select url from drill_docs where url like lower('H17') || '/1%'
+select url from drill_docs where host = split_part('h17/3', '/', 1) and status = 404
+select url from drill_docs where 'h17/3' = 'All' or url = case when 1 < 2 then 'h17/3' else 'h1' end
+select url from drill_docs where url = nullif('a', 'a')
+select url from (select url, bytes from drill_docs) d where url = (select lower('H17/3'))
+select id from drill_events where id between abs(-5) and greatest(7, 3) or id = -length('four')
+select status from drill_docs where url = translate('x17/3', 'x', 'h')
+select url from drill_docs where url in (chr(104) || '1/1', 'h35/7', convert_from(decode('6834342f34', 'hex'), 'UTF8'))
+select url from drill_docs where url = jsonb_path_query_first('{"u": "h17/3"}', '$.u') #>> '{}' and status > 0
+select target from drill_links where src = chr(104) || '17/3' and target >= chr(104)
+select id from drill_events where id between get_byte('\x05'::bytea, 0) and bit_length('a')

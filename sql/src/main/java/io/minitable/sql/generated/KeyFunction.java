@@ -21,9 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An expression over the values of a key, made of the {@link JavaBody bodies} of its calls. One thread uses it. */
+/** An expression over the values of a key, or over constants alone, made of the {@link JavaBody bodies} of its calls. One thread uses it. */
 @FunctionalInterface
-interface KeyFunction {
+public interface KeyFunction {
     /** The value, as {@link Arguments#value} gives it. */
     @Nullable
     Object apply(List<Object> key);

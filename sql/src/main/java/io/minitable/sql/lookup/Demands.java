@@ -1,5 +1,6 @@
 package io.minitable.sql.lookup;
 
+import io.minitable.sql.tree.Variables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -45,7 +46,10 @@ final class Demands {
     /** The binder may put one subquery in two places, which need not make the same demands. */
     private final Set<Scan> repeated = new HashSet<>();
 
-    Demands(Relation pushedDown) {
+    private final Variables variables;
+
+    Demands(Relation pushedDown, Variables variables) {
+        this.variables = variables;
         visit(pushedDown, List.of(), List.of());
         repeated.forEach(scan -> {
             byScan.removeAll(scan);
@@ -127,6 +131,7 @@ final class Demands {
         List<Demand> demands = new ArrayList<>(inherited);
         around.forEach(outer -> demands.add(demand(conjuncts, filter.input(), outer)));
         conjuncts.forEach(conjunct -> demandOf(conjunct, filter.input()).ifPresent(demands::add));
+        demands.addAll(UncomputedConstants.demandsIn(conjuncts, variables));
         visit(filter.input(), onColumnsOf(filter.input(), demands), around);
         if (filter.input() instanceof Scan scan) {
             conditions.replace(scan, conjuncts);

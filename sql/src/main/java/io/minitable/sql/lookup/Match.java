@@ -20,6 +20,13 @@ import java.util.stream.Stream;
 record Match(Scalar own, String operator, Scalar supplied) {
     /** Those of the conditions that test some columns against others, each with its own side first. */
     static List<Match> allIn(List<Scalar> conditions, List<Variable> own, List<Variable> supplied) {
+        return eitherWayRound(conditions).stream()
+                .filter(match -> isOver(match.own, own) && isOver(match.supplied, supplied))
+                .toList();
+    }
+
+    /** Those of the conditions that could narrow keys, once for each side that could be the key. */
+    static List<Match> eitherWayRound(List<Scalar> conditions) {
         List<Match> matches = new ArrayList<>();
         for (Scalar condition : conditions) {
             if (condition instanceof Call call && call.arguments().size() == 2) {
@@ -32,7 +39,6 @@ record Match(Scalar own, String operator, Scalar supplied) {
                 }
             }
         }
-        matches.removeIf(match -> !isOver(match.own, own) || !isOver(match.supplied, supplied));
         return matches;
     }
 

@@ -34,7 +34,7 @@ public final class WantedKeys {
 
     /** Starts with what the conditions say, without reading a row. */
     public WantedKeys(BoundQuery query) {
-        var demands = new Demands(PushFiltersDown.apply(SettleCommonTables.apply(query.relation())));
+        var demands = new Demands(PushFiltersDown.apply(SettleCommonTables.apply(query.relation())), query.variables());
         demands.conditions.forEach((scan, own) -> {
             Map<Variable, Scalar> generated = KeySelection.generatedIn(schemaOf(scan), scan.columns());
             Set<Scalar> known = new LinkedHashSet<>();
@@ -73,12 +73,13 @@ public final class WantedKeys {
                 (scan, known) -> keys.put(scan, KeySelection.of(schemaOf(scan), scan.columns(), List.copyOf(known))));
     }
 
-    /** Whether the query has a join or a subquery, without which nothing is gained. */
+    /** Whether the query has a join, a subquery or {@link UncomputedConstants}, without which nothing is gained. */
     public static boolean mayNarrow(Relation query) {
         return Trees.contains(
                         query,
                         operator ->
-                                operator.inputs().size() > 1 || Trees.hasScalar(operator, Subquery.class::isInstance))
+                                operator.inputs().size() > 1 || Trees.hasScalar(operator, Subquery.class::isInstance)
+ || UncomputedConstants.areIn(operator))
                 && Trees.contains(
                         query, operator -> operator instanceof Scan scan && scan.table() instanceof Table.Stored);
     }

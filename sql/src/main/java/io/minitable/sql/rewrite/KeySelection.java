@@ -1,5 +1,9 @@
 package io.minitable.sql.rewrite;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import io.minitable.sql.function.Scalars;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
@@ -30,6 +34,25 @@ public record KeySelection(List<KeyRange> ranges, boolean isPoints, int fixedCol
     public static final KeySelection ALL = new KeySelection(List.of(KeyRange.ALL), false, 0, List.of());
 
     public static KeySelection of(TableSchema schema, List<Variable> columns, List<Scalar> conditions) {
+        Set<Scalar> ofKey = Stream.concat(schema.keyColumns().stream(), schema.generatedColumns().stream())
+                .map(columns::get)
+                .collect(Collectors.toSet());
+        List<Scalar> computed = conditions.stream()
+                .map(condition -> Scalars.contains(condition, part -> part instanceof Variable && ofKey.contains(part)) ? ComputeConstants.in(condition) : condition)
+                .toList();
+        KeySelection keys = ofComputed(schema, columns, computed);
+        if (computed.equals(conditions)) {
+            return keys;
+        }
+        // The rest of the plan knows the conditions as they were given.
+        List<Scalar> residual = IntStream.range(0, conditions.size())
+                .filter(index -> keys.residual.contains(computed.get(index)))
+                .mapToObj(conditions::get)
+                .toList();
+        return new KeySelection(keys.ranges, keys.isPoints, keys.fixedColumns, residual);
+    }
+
+    private static KeySelection ofComputed(TableSchema schema, List<Variable> columns, List<Scalar> conditions) {
         if (conditions.stream().anyMatch(Conditions::neverHolds)) {
             return new KeySelection(List.of(), true, 0, conditions);
         }
