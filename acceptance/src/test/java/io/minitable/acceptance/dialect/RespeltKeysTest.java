@@ -3,17 +3,9 @@ package io.minitable.acceptance.dialect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two expressions with subqueries are one key just where PostgreSQL takes them for one. */
 class RespeltKeysTest extends BesidePostgres {
@@ -52,7 +44,8 @@ class RespeltKeysTest extends BesidePostgres {
                             .rows())
                     .hasSize(3);
             assertThat(QUERIES.stream()
-                            .map(query -> query.formatted(ROWS).replace("<a>", one).replace("<b>", other))
+                            .map(query ->
+                                    query.formatted(ROWS).replace("<a>", one).replace("<b>", other))
                             .flatMap(query -> pair.differences(query).stream()))
                     .isEmpty();
         }

@@ -6,7 +6,6 @@ import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.JsonFunctions;
-import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Errors;
@@ -44,7 +43,6 @@ import io.minitable.types.value.TextValues;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -224,7 +222,8 @@ final class ExpressionBinder {
             case Cast cast -> cast(cast);
             case Case choice -> choice(choice);
             case InList list -> comparisons().in(list);
-            case Quantified quantified -> remembered(quantified, () -> comparisons().quantified(quantified));
+            case Quantified quantified ->
+                remembered(quantified, () -> comparisons().quantified(quantified));
             case Subquery subquery -> remembered(subquery, () -> subquery(subquery));
             case ArrayOf array -> array(bindAll(array.elements()));
             case Field field -> field(field);

@@ -1,6 +1,5 @@
 package io.minitable.sql.bind;
 
-import java.util.LinkedHashMap;
 import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
@@ -23,7 +22,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.types.value.PgType;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -63,7 +62,9 @@ final class SelectBinder {
     }
 
     Ordered bind(List<Ordering> orderBy) {
-        boolean hasKeys = !(orderBy.isEmpty() && select.groupBy().isEmpty() && select.distinctOn().isEmpty());
+        boolean hasKeys = !(orderBy.isEmpty()
+                && select.groupBy().isEmpty()
+                && select.distinctOn().isEmpty());
         for (Query.Item item : select.items()) {
             items.addAll(expressions.item(item));
             Budget.checkColumns(items.size());
@@ -234,7 +235,11 @@ final class SelectBinder {
         }
         unnestGroupedSets();
         Grouper grouper = new Grouper(
-                context, relation, select.groupBy(), key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)), expressions::identityOf);
+                context,
+                relation,
+                select.groupBy(),
+                key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)),
+                expressions::identityOf);
         firstAlike.clear();
         Scalar having = select.having() == null
                 ? Constant.TRUE

@@ -1,7 +1,7 @@
 package io.minitable.sql.compute;
 
-import io.minitable.sql.function.Casts;
 import io.minitable.core.SqlState;
+import io.minitable.sql.function.Casts;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.rewrite.Numbers;

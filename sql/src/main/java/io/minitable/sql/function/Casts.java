@@ -1,14 +1,14 @@
 package io.minitable.sql.function;
 
-import java.math.BigDecimal;
-import java.time.ZoneOffset;
-import io.minitable.types.value.TextValues;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.types.Coercions;
 import io.minitable.types.SqlType;
 import io.minitable.types.value.Names;
 import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -95,7 +95,11 @@ public final class Casts {
      */
     private static String fixedNumeric(String text, SqlType to) {
         String exact = Literals.cast(
-                InWorker.READ_NUMERIC.sql("written", Template.text(Integer.toString(to.precision())), Template.text(Integer.toString(to.scale()))), to);
+                InWorker.READ_NUMERIC.sql(
+                        "written",
+                        Template.text(Integer.toString(to.precision())),
+                        Template.text(Integer.toString(to.scale()))),
+                to);
         String plain = "-?\\d{1," + (to.wholeDigits() - 1) + "}(\\.\\d{1,20})?";
         return "invoke(lambda written: "
                 + (to.wholeDigits() < 2

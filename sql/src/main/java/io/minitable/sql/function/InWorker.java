@@ -1,8 +1,8 @@
 package io.minitable.sql.function;
 
-import io.minitable.types.SqlType;
 import com.google.common.collect.ObjectArrays;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.types.SqlType;
 import io.minitable.types.value.ComputedTimes;
 import io.minitable.types.value.PgType;
 import java.util.List;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public enum InWorker {
     READ_TIME(given -> ComputedTimes.read(given.get(0), given.get(1), given.get(2))),
     READ_NUMERIC(given -> Casts.readNumeric(
-                    given.get(0), new SqlType(PgType.NUMERIC, Integer.parseInt(given.get(1)), Integer.parseInt(given.get(2))))
+                    given.get(0),
+                    new SqlType(PgType.NUMERIC, Integer.parseInt(given.get(1)), Integer.parseInt(given.get(2))))
             .toPlainString()),
     PATTERN(PosixFunctions::apply),
     JSON_PATH(JsonPathFunctions::apply),

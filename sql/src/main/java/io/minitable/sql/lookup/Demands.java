@@ -1,6 +1,5 @@
 package io.minitable.sql.lookup;
 
-import io.minitable.sql.tree.Variables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -26,6 +25,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Table;
+import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -21,7 +21,8 @@ final class UncomputedConstants {
 
     static boolean areIn(Relation operator) {
         return operator instanceof Relation.Filter filter
-                && !demandsIn(Scalars.conjuncts(filter.condition()), new Variables()).isEmpty();
+                && !demandsIn(Scalars.conjuncts(filter.condition()), new Variables())
+                        .isEmpty();
     }
 
     /** One demand for all the comparisons, since together they may fix several columns of a key, and one for each {@code IN}. */
@@ -40,13 +41,17 @@ final class UncomputedConstants {
         }
         for (Scalar condition : computed) {
             if (condition instanceof Call list && list.name().equals("in")) {
-                List<Scalar> candidates = list.arguments().subList(1, list.arguments().size());
+                List<Scalar> candidates =
+                        list.arguments().subList(1, list.arguments().size());
                 if (candidates.stream().anyMatch(ComputeConstants::isComputedConstant)
                         && Trees.variables(candidates).isEmpty()) {
-                    Variable candidate = variables.create("candidate", candidates.getFirst().type());
+                    Variable candidate =
+                            variables.create("candidate", candidates.getFirst().type());
                     demands.add(new Demand(
                             List.of(new Match(list.arguments().getFirst(), "=", candidate)),
-                            new Values(List.of(candidate), candidates.stream().map(List::of).toList()),
+                            new Values(
+                                    List.of(candidate),
+                                    candidates.stream().map(List::of).toList()),
                             false));
                 }
             }

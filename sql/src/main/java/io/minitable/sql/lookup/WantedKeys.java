@@ -77,9 +77,9 @@ public final class WantedKeys {
     public static boolean mayNarrow(Relation query) {
         return Trees.contains(
                         query,
-                        operator ->
-                                operator.inputs().size() > 1 || Trees.hasScalar(operator, Subquery.class::isInstance)
- || UncomputedConstants.areIn(operator))
+                        operator -> operator.inputs().size() > 1
+                                || Trees.hasScalar(operator, Subquery.class::isInstance)
+                                || UncomputedConstants.areIn(operator))
                 && Trees.contains(
                         query, operator -> operator instanceof Scan scan && scan.table() instanceof Table.Stored);
     }

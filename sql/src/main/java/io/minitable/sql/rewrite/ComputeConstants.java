@@ -33,11 +33,13 @@ public final class ComputeConstants {
         Scalar folded = expression.map(ComputeConstants::in);
         if (!(folded instanceof Call call)) {
             return folded;
-        } else if (Conditions.mirrored(call.name()).isPresent() && call.arguments().stream().anyMatch(Scalars::isNull)) {
+        } else if (Conditions.mirrored(call.name()).isPresent()
+                && call.arguments().stream().anyMatch(Scalars::isNull)) {
             return new Constant(null, call.type());
         } else if (call.name().equals("or") && call.arguments().contains(FALSE)) {
-            List<Scalar> open =
-                    call.arguments().stream().filter(each -> !each.equals(FALSE)).toList();
+            List<Scalar> open = call.arguments().stream()
+                    .filter(each -> !each.equals(FALSE))
+                    .toList();
             return open.size() > 1 ? new Call("or", open, call.type()) : open.isEmpty() ? FALSE : open.getFirst();
         }
         return call;
@@ -47,7 +49,8 @@ public final class ComputeConstants {
     public static boolean isComputedConstant(Scalar expression) {
         return (expression instanceof Call || expression instanceof Scalar.Cast)
                 && !Scalars.contains(
-                        expression, part -> !(part instanceof Call || part instanceof Scalar.Cast || part instanceof Constant))
+                        expression,
+                        part -> !(part instanceof Call || part instanceof Scalar.Cast || part instanceof Constant))
                 && !Scalars.isVolatile(expression);
     }
 

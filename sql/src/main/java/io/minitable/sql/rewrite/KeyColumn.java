@@ -68,7 +68,8 @@ record KeyColumn(Variable variable, ColumnType type, Map<Variable, Scalar> gener
                                 .skip(1)
                                 .flatMap(candidate -> Stream.ofNullable(((Constant) candidate).value()))
                                 .toList()));
-            } else if (function.isNamed("equals any") && operands.getLast() instanceof Constant(List<?> elements, var _)) {
+            } else if (function.isNamed("equals any")
+                    && operands.getLast() instanceof Constant(List<?> elements, var _)) {
                 return Optional.of(new Listed(
                         Conditions.unwidened(operands.getFirst()),
                         elements.stream().<Object>flatMap(Stream::ofNullable).toList()));

@@ -1,12 +1,9 @@
 package io.minitable.sql.rewrite;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import io.minitable.sql.function.Scalars;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -16,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The primary keys that conditions on a table allow.
@@ -38,7 +38,9 @@ public record KeySelection(List<KeyRange> ranges, boolean isPoints, int fixedCol
                 .map(columns::get)
                 .collect(Collectors.toSet());
         List<Scalar> computed = conditions.stream()
-                .map(condition -> Scalars.contains(condition, part -> part instanceof Variable && ofKey.contains(part)) ? ComputeConstants.in(condition) : condition)
+                .map(condition -> Scalars.contains(condition, part -> part instanceof Variable && ofKey.contains(part))
+                        ? ComputeConstants.in(condition)
+                        : condition)
                 .toList();
         KeySelection keys = ofComputed(schema, columns, computed);
         if (computed.equals(conditions)) {
