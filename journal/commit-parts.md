@@ -71,3 +71,5 @@ That errs towards an alarm for commits that were never decided. It misses a home
 ## Tests
 
 `PartsModelTest` runs commits, single writes, late copies, lapses, splits and new rates against a map, with a second replica that is restarted and copied throughout. `PartsTest` has a case for each rule, and `PartUpkeepTest` runs the leader's timers on servers whose loops may not read their stores.
+
+Thirty rules were taken out of the code, one at a time. These tests caught 29. None failed when a split left its outcomes behind, which now has a case.

@@ -347,6 +347,20 @@ class PartsTest {
     }
 
     @Test
+    void anOutcomeFollowsItsHomesKeyThroughASplit() {
+        driver.stage(10, commit.whole(put(1, "a")));
+
+        driver.split(2, 1);
+
+        List<Tablet> halves = StoredTablets.load(store);
+        assertThat(halves.getFirst().outcomes().size()).isZero();
+        assertThat(new TabletDriver(halves.getLast())
+                        .step(20, 1, commit.decide(0))
+                        .getOutcome())
+                .isEqualTo(committedAt(10));
+    }
+
+    @Test
     void aTabletFreezesOnlyWithoutPartsAndItsOutcomesGoAlong() {
         TabletDriver right = requireNonNull(driver.split(2, 1));
         long heldAt = right.stage(10, commit.stageAndHold(put(1, "a"))).state().getHeldAt();
