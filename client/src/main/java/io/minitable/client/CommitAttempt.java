@@ -317,7 +317,7 @@ public final class CommitAttempt {
     }
 
     private long leadMicros(int doublings) {
-        return coordinator.lead().micros(parts().size(), history.misses() + doublings);
+        return parts().leadMicros(history.misses() + doublings);
     }
 
     private CompletableFuture<OptionalLong> holdAndDecide(Hold hold, Decision.Home home) {

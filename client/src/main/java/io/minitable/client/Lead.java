@@ -11,14 +11,19 @@ final class Lead {
     /** Tablets take no more. */
     private static final long MAX_MICROS = 10_000_000;
 
+    /** A commit that is aborted has to be staged again, so the more it has, the longer a stall it should outlast. */
+    private static final long MICROS_A_WRITE = 1;
+
     private static final long MICROS_A_PART = 100;
+    private static final long MAX_SLACK_MICROS = 2_000_000;
 
     private long meanMicros = 16_000;
     private long deviationMicros = 6_000;
 
-    /** The lead for a commit of so many parts, which is doubled for each time that it has been too slow. */
-    long micros(int parts, int doublings) {
-        return Math.min(MAX_MICROS, (usualMicros() << Math.min(doublings, 16)) + MICROS_A_PART * parts);
+    /** The lead for a commit of this size, which is doubled for each time that it has been too slow. */
+    long micros(int parts, long writes, int doublings) {
+        long slackMicros = Math.min(MAX_SLACK_MICROS, MICROS_A_PART * parts + MICROS_A_WRITE * writes);
+        return Math.min(MAX_MICROS, (usualMicros() + slackMicros) << Math.min(doublings, 16));
     }
 
     /** A part waits for two thirds of the lead. */

@@ -154,8 +154,8 @@ final class StagedParts {
         return home;
     }
 
-    int size() {
-        return parts.size();
+    long leadMicros(int doublings) {
+        return coordinator.lead().micros(parts.size(), writesGiven, doublings);
     }
 
     Tally tally() {

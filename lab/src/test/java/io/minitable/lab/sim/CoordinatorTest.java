@@ -187,6 +187,19 @@ class CoordinatorTest {
     }
 
     @Test
+    void aLargeCommitIsNotStagedAgainForAShortStall() {
+        CommitAttempt attempt = app.client.beginCommit();
+        world.await(attempt.stage(puts(app.plain, 1, LongStream.range(0, 120_000).toArray())));
+        CompletableFuture<CommitResult> commit = attempt.commit(puts(app.sampled, 1, 1));
+        scene.holdUntil(1, packet -> app.sent(packet, StepCase.DECIDE));
+
+        scene.runMillis(85);
+        scene.network.release();
+
+        assertThat(world.await(commit)).isInstanceOf(CommitResult.Committed.class);
+    }
+
+    @Test
     void staleRoutesCostNoAttempt() {
         scene.base.split(10);
         scene.base.merge(60);
