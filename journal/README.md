@@ -52,6 +52,7 @@ specification that it was built to. None of them is in this repository.
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [A commit's part on a tablet](commit-parts.md)
 - [Loaders that write inside `BEGIN`](buffered-blocks.md)
+- [Coordinating a commit: short cuts, locks and the lead](commit-coordinator.md)
 - [One path for a write, built on the atomic commit](one-path-for-a-write.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)

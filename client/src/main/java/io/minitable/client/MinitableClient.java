@@ -59,8 +59,7 @@ public final class MinitableClient implements AutoCloseable {
         this.options = options;
         this.onClose = onClose;
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
-        this.attendance =
-                name.map(given -> new Attendance(environment, controllerAddresses, given, this::hearOfForces));
+        this.attendance = name.map(given -> new Attendance(environment, controllerAddresses, given, this::hear));
         this.writer = new Writer(environment, options.timeout());
         this.turns = new SendTurns(environment.loop());
         this.servers = new Servers(environment);
@@ -123,7 +122,10 @@ public final class MinitableClient implements AutoCloseable {
                 .thenApply(_ -> response);
     }
 
-    private void hearOfForces(AttendResponse news) {
+    private void hear(AttendResponse news) {
+        if (news.getClusterVersion() != 0) {
+            writer.hear(ClusterVersion.stored(news.getClusterVersion()));
+        }
         sessions.values().forEach(session -> session.abandon(news.getAbandonedTabletIdsList()));
         servers.shun(news::getShunnedTabletIdsList);
     }
@@ -167,7 +169,7 @@ public final class MinitableClient implements AutoCloseable {
         });
     }
 
-    /** A program hears of the cluster's version only as it opens a table, and may have done so before an upgrade. */
+    /** The upgrade may have been finished since this client last heard the cluster's version. */
     private CompletableFuture<Void> awaitCommits(List<TableWrite> writes) {
         if (hasAtomicCommits() || writes.isEmpty()) {
             return Futures.done();

@@ -8,8 +8,10 @@ import static io.minitable.lab.sim.CommitScene.puts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.client.ClientOptions;
 import io.minitable.client.CommitAttempt;
 import io.minitable.client.CommitResult;
+import io.minitable.client.MinitableClient;
 import io.minitable.client.RestartCommitException;
 import io.minitable.client.Row;
 import io.minitable.client.StageResult;
@@ -25,6 +27,7 @@ import io.minitable.protocol.CommitStep.StepCase;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -129,6 +132,20 @@ class CoordinatorTest {
         scene.assertUnlocked(PLAIN, 1, checkedKey);
     }
 
+    /** It needs that to park its writes. An empty catalog stands for having opened its tables before the upgrade. */
+    @Test
+    void aRunningProgramHearsThatTheClusterHasCommits() {
+        MinitableClient client =
+                MinitableClient.named("old", app.process, SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS);
+        world.await(client.tableAsync(PLAIN));
+        client.follow(Catalog.EMPTY);
+        assertThat(client.hasAtomicCommits()).isFalse();
+
+        scene.runMillis(3_000);
+
+        assertThat(client.hasAtomicCommits()).isTrue();
+    }
+
     @Test
     void badListsAreRefusedAtOnce() {
         assertThatThrownBy(() -> app.commit(PLAIN, 1, 1, 30, 1)).hasMessageContaining("two writes to row (1)");
@@ -189,7 +206,8 @@ class CoordinatorTest {
     @Test
     void aLargeCommitIsNotStagedAgainForAShortStall() {
         CommitAttempt attempt = app.client.beginCommit();
-        world.await(attempt.stage(puts(app.plain, 1, LongStream.range(0, 120_000).toArray())));
+        world.await(
+                attempt.stage(puts(app.plain, 1, LongStream.range(0, 120_000).toArray())));
         CompletableFuture<CommitResult> commit = attempt.commit(puts(app.sampled, 1, 1));
         scene.holdUntil(1, packet -> app.sent(packet, StepCase.DECIDE));
 
