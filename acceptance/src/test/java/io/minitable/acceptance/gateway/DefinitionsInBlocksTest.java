@@ -66,6 +66,23 @@ class DefinitionsInBlocksTest {
                 .isEqualTo("4|1");
     }
 
+    /** As before an upgrade is finished. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            2|1 / TRUNCATE t@; INSERT INTO t@ VALUES (2, 1)
+            3 / TRUNCATE t@; INSERT INTO t@ VALUES (2, 1); DROP TABLE t@; CREATE TABLE t@ (n int); INSERT INTO t@ VALUES (3)
+            '' / DROP TABLE t@; CREATE TABLE t@ (n int)
+            1|0 / CREATE TABLE u@ (n int); INSERT INTO u@ VALUES (1); DROP TABLE u@
+            """)
+    void aBlockOnOneNameCanGoRowByRow(String rows, String block) throws SQLException {
+        load("SET minitable.atomic = off");
+
+        load("BEGIN; " + block + "; COMMIT");
+
+        assertThat(seen("SELECT * FROM t@")).isEqualTo(rows);
+        assertThat(relations()).isEqualTo("log t");
+    }
+
     /** Reload n leaves 1 + 500 n rows, and logs n. A reader of a sample may be behind, but in both tables alike. */
     @ParameterizedTest
     @CsvSource({"'t@ log@', 100%", "log@, 100%", "t@, 100%", "'t@ log@', off"})
