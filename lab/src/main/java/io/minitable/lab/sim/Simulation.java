@@ -70,11 +70,21 @@ public final class Simulation {
             workload.addSiteColumns(Operator.TABLE);
             var _ = world.await(cluster.control().createSample(Operator.TABLE, Rate.parse("30%"), "run"));
         }
+        if (hasCommits(seed)) {
+            workload.addCommits();
+        }
         this.loadInterval = Duration.ofMillis(random.nextInt(10, 60));
     }
 
     public static boolean hasDisasters(long seed) {
         return Math.floorMod(seed, 4) == 3;
+    }
+
+    /** The first seeds have single writes alone. From this one on, the load has commits and snapshots too. */
+    public static final long FIRST_SEED_WITH_COMMITS = 1_000_000;
+
+    static boolean hasCommits(long seed) {
+        return seed >= FIRST_SEED_WITH_COMMITS;
     }
 
     /** In one seed of three, the table also has samples by site. */

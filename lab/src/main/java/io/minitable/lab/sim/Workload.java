@@ -53,6 +53,7 @@ public final class Workload {
     private final History history;
     private final List<Client> clients;
     private long runs;
+    private boolean hasCommits;
 
     private record Client(SimulatedNode gateway, Writers writers, Analyst analyst) {}
 
@@ -95,6 +96,11 @@ public final class Workload {
 
     CompletableFuture<String> beginTable(String name, int tablets, int shards) {
         return cluster.control().createTable(name, SCHEMA, bounds(tablets, tablets), bounds(shards, tablets));
+    }
+
+    /** From now on the load also has commits over several keys and tables, and snapshots of the source. */
+    public void addCommits() {
+        hasCommits = true;
     }
 
     /** Starts operations at random instants, until {@link #stop}. */
@@ -260,6 +266,8 @@ public final class Workload {
             Catalog.Table table = tables.get(random.nextInt(tables.size()));
             if (random.nextInt(5) == 0) {
                 client.analyst().act(table.id());
+            } else if (hasCommits && random.nextInt(4) == 0) {
+                client.writers().actOnAll(tables);
             } else {
                 client.writers().act(table);
             }

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Row;
+import io.minitable.client.TableWrite;
 import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
@@ -16,6 +18,7 @@ import io.minitable.protocol.Mutation;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.VirtualProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,9 +27,10 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One gateway's use of the source: every kind of write, and reads, on few keys so that they collide. */
+/** One gateway's use of the source: every kind of write, commits, reads and snapshots, on few keys so that they collide. */
 final class Writers {
     private static final int MAX_IN_FLIGHT = 24;
 
@@ -111,25 +115,99 @@ final class Writers {
     }
 
     private void write(Catalog.Table table, Key key) {
-        List<Mutation.Kind> kinds = List.of(
-                Mutation.Kind.PUT, Mutation.Kind.PUT, Mutation.Kind.INSERT, Mutation.Kind.UPDATE, Mutation.Kind.DELETE);
-        Mutation.Kind kind = kinds.get(random.nextInt(kinds.size()));
+        Mutation.Kind kind = anyKind();
+        write(table, key, kind, anyCondition(table, key, kind));
+    }
+
+    private Mutation.Kind anyKind() {
+        return Faults.any(
+                List.of(
+                        Mutation.Kind.PUT,
+                        Mutation.Kind.PUT,
+                        Mutation.Kind.INSERT,
+                        Mutation.Kind.UPDATE,
+                        Mutation.Kind.DELETE),
+                random);
+    }
+
+    private long anyCondition(Catalog.Table table, Key key, Mutation.Kind kind) {
         boolean conditional = kind != Mutation.Kind.INSERT && random.nextInt(4) == 0;
-        write(table, key, kind, conditional ? history.key(table.id(), key).latestTimestamp() : 0);
+        return conditional ? history.key(table.id(), key).latestTimestamp() : 0;
     }
 
     private void write(Catalog.Table table, Key key, Mutation.Kind kind, long ifTimestamp) {
         Attempt attempt = history.attempt(connection().writer, table.id(), key, kind, ifTimestamp);
+        TableWrite write = encode(table, key, kind, ifTimestamp, attempt);
+        track(
+                write.table().write(write.write()).thenApply(WriteResult::commitTimestamp),
+                (timestamp, failure) -> settle(attempt, timestamp, failure));
+    }
+
+    private TableWrite encode(Catalog.Table table, Key key, Mutation.Kind kind, long ifTimestamp, Attempt attempt) {
         ByteString value = switch (kind) {
             case DELETE -> ByteString.EMPTY;
             case UPDATE -> table.schema().encodePatch(Map.of(1, attempt.value()));
             default -> Workload.SCHEMA.encode(List.of(0L, attempt.value()));
         };
-        track(connection().client.table(table).write(new Write(kind, key, value, ifTimestamp)), (result, failure) -> {
-            if (result != null) {
-                history.answered(attempt, result.commitTimestamp());
-            } else if (failure != null && !MinitableException.from(failure).is(SqlState.OUTCOME_UNKNOWN)) {
-                attempt.refused();
+        return new TableWrite(connection().client.table(table), new Write(kind, key, value, ifTimestamp));
+    }
+
+    private void settle(Attempt attempt, @Nullable Long timestamp, @Nullable Throwable failure) {
+        if (timestamp != null) {
+            history.answered(attempt, timestamp);
+        } else if (failure != null && !MinitableException.from(failure).is(SqlState.OUTCOME_UNKNOWN)) {
+            attempt.refused();
+        }
+    }
+
+    /** Starts a commit to some of these tables, or a snapshot of them all, unless too many operations are unfinished. */
+    void actOnAll(List<Catalog.Table> tables) {
+        Connection current = connection();
+        if (current.inFlight >= MAX_IN_FLIGHT) {
+            return;
+        }
+        if (random.nextInt(4) == 0) {
+            var snapshot = new Snapshot(current.process, history, random);
+            track(snapshot.read(tables.stream().map(current.client::table).toList()), (_, _) -> {});
+        } else {
+            commit(tables, current.client.hasAtomicCommits() && random.nextInt(3) == 0);
+        }
+    }
+
+    private void commit(List<Catalog.Table> tables, boolean isSlow) {
+        // A slow one has no place among its client's other writes until it is staged.
+        long writer = isSlow ? history.newWriter() : connection().writer;
+        List<Attempt> attempts = new ArrayList<>();
+        List<TableWrite> writes = new ArrayList<>();
+        for (Key key : Stream.generate(this::anyKey)
+                .limit(random.nextInt(2, 6))
+                .distinct()
+                .toList()) {
+            Catalog.Table table = Faults.any(tables, random);
+            Mutation.Kind kind = random.nextInt(isSlow ? 2 : 4) == 0 ? anyKind() : Mutation.Kind.PUT;
+            long ifTimestamp = anyCondition(table, key, kind);
+            attempts.add(history.attempt(writer, table.id(), key, kind, ifTimestamp));
+            writes.add(encode(table, key, kind, ifTimestamp, attempts.getLast()));
+        }
+        if (!isSlow) {
+            history.together(() -> attempts);
+            track(
+                    connection().client.commit(writes),
+                    (timestamp, failure) -> attempts.forEach(attempt -> settle(attempt, timestamp, failure)));
+            return;
+        }
+        var commit = new SlowCommit(connection().process, random, connection().client, writes);
+        history.together(() -> IntStream.range(0, attempts.size())
+                .filter(commit::includes)
+                .mapToObj(attempts::get)
+                .toList());
+        track(commit.run(), (timestamp, failure) -> {
+            for (int i = 0; i < attempts.size(); i++) {
+                if (commit.includes(i)) {
+                    settle(attempts.get(i), timestamp, failure);
+                } else {
+                    attempts.get(i).refused();
+                }
             }
         });
     }

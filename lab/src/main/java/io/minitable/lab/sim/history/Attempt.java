@@ -4,6 +4,8 @@ import io.minitable.protocol.Mutation;
 
 /** One write. Its outcome is unknown until it is answered or refused, or a read shows its value. */
 public final class Attempt {
+    final KeyHistory key;
+
     /** Names the client, for one of its lives. */
     final long writer;
 
@@ -26,7 +28,8 @@ public final class Attempt {
         REFUSED
     }
 
-    Attempt(long writer, Mutation.Kind kind, long value, long ifTimestamp, long invokedNanos) {
+    Attempt(KeyHistory key, long writer, Mutation.Kind kind, long value, long ifTimestamp, long invokedNanos) {
+        this.key = key;
         this.writer = writer;
         this.kind = kind;
         this.value = kind == Mutation.Kind.DELETE ? 0 : value;

@@ -9,7 +9,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** All that the clients of one run have seen. */
 public final class History {
@@ -20,6 +22,8 @@ public final class History {
     private final Map<Long, List<WatermarkRead>> watermarks = new TreeMap<>();
     private final List<SampleRead> sampleReads = new ArrayList<>();
     private final List<Attempt> acknowledged = new ArrayList<>();
+    private final List<SampleRead> snapshotReads = new ArrayList<>();
+    private final List<Supplier<List<Attempt>>> commits = new ArrayList<>();
     private long attempts;
     private long writers;
     private long clearedWrites;
@@ -47,9 +51,14 @@ public final class History {
 
     /** Records that a write is being sent. */
     public Attempt attempt(long writer, long tableId, Key key, Mutation.Kind kind, long ifTimestamp) {
-        Attempt attempt = new Attempt(writer, kind, ++attempts, ifTimestamp, nowNanos());
+        Attempt attempt = new Attempt(key(tableId, key), writer, kind, ++attempts, ifTimestamp, nowNanos());
         key(tableId, key).attempts.add(attempt);
         return attempt;
+    }
+
+    /** Records that some writes are one commit. Which they are is asked at the check, since a commit may leave some out. */
+    public void together(Supplier<List<Attempt>> writes) {
+        commits.add(writes);
     }
 
     /** Records a write's commit timestamp, or 0 if its condition failed. */
@@ -68,6 +77,11 @@ public final class History {
 
     public void add(SampleRead read) {
         sampleReads.add(read);
+    }
+
+    /** Records what a pin of the source showed, as a sample of all its rows. */
+    public void addSnapshot(SampleRead read) {
+        snapshotReads.add(read);
     }
 
     public long acknowledgedWrites() {
@@ -110,6 +124,8 @@ public final class History {
         tables.clear();
         watermarks.clear();
         sampleReads.clear();
+        snapshotReads.clear();
+        commits.clear();
         acknowledged.clear();
     }
 
@@ -120,22 +136,26 @@ public final class History {
 
     /** Throws the first {@link BrokenPromise}. */
     public void check(Excuses excuses) {
-        sampleReads.forEach(read -> read.rows().keySet().forEach(key -> key(read.tableId(), key)));
+        List<SampleRead> datedReads =
+                Stream.concat(sampleReads.stream(), snapshotReads.stream()).toList();
+        datedReads.forEach(read -> read.rows().keySet().forEach(key -> key(read.tableId(), key)));
         tables.forEach((tableId, keys) -> keys.forEach((key, history) -> history.excuse(excuses.of(tableId, key))));
-        for (SampleRead read : sampleReads) {
+        for (SampleRead read : datedReads) {
             read.rows()
                     .forEach((key, versions) -> versions.forEach(
                             version -> key(read.tableId(), key).witness(version, read.answeredNanos())));
         }
+        tables.values()
+                .forEach(keys -> keys.values()
+                        .forEach(key -> key.reads.forEach(read ->
+                                key.witness(read.version(), read.interval().answeredNanos()))));
+        commits.forEach(commit -> WholeCommits.complete(commit.get()));
         tables.forEach((tableId, keys) -> {
-            keys.values()
-                    .forEach(key -> key.reads.forEach(
-                            read -> key.witness(read.version(), read.interval().answeredNanos())));
             keys.values().forEach(LinearizableKeys::check);
             keys.values().forEach(GivenOrder::check);
             ExactSamples.check(
                     keys,
-                    sampleReads.stream()
+                    datedReads.stream()
                             .filter(read -> read.tableId() == tableId)
                             .toList());
             HonestAges.check(keys.values(), watermarks.getOrDefault(tableId, List.of()));

@@ -31,8 +31,8 @@ public final class KeyHistory {
 
     void inheritRowRead() {
         if (!reads.isEmpty() && reads.getFirst().version.exists()) {
-            attempts.add(
-                    new Attempt(0, Mutation.Kind.PUT, reads.getFirst().version.value(), 0, Long.MIN_VALUE));
+            attempts.add(new Attempt(
+                    this, 0, Mutation.Kind.PUT, reads.getFirst().version.value(), 0, Long.MIN_VALUE));
         }
     }
 
@@ -73,7 +73,8 @@ public final class KeyHistory {
                 || (write.outcome == Attempt.Outcome.APPLIED && !mayBeLost(write))) {
             throw violation(version + " was read, but its write was " + write);
         }
-        Attempt again = new Attempt(write.writer, write.kind, write.value(), write.ifTimestamp, write.invokedNanos);
+        Attempt again =
+                new Attempt(this, write.writer, write.kind, write.value(), write.ifTimestamp, write.invokedNanos);
         attempts.add(again);
         return again;
     }
