@@ -32,6 +32,7 @@ import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.pin.ReadKeys;
 import io.minitable.tablet.state.CommitPart;
+import io.minitable.tablet.state.Drain;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.Rows;
 import io.minitable.tablet.state.TableFences;
@@ -69,7 +70,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private boolean mayBeAnOldCopy;
 
     /** The entry that is to be applied next. */
-    private record Prepared(long index, TabletCommand command, RowLoader.Hold rows) {}
+    private record Prepared(
+            long index,
+            TabletCommand command,
+            RowLoader.Hold rows,
+            @Nullable Drain drain) {}
 
     Replica(
             Replicas replicas,
@@ -286,7 +291,13 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (prepared == null || prepared.index() != index) {
             forgetPrepared();
             TabletCommand command = proposer.commandOf(entry);
-            prepared = new Prepared(index, command, keeper.loader().hold(tablet.rowsToRead(command)));
+            if (command.hasCommits()) {
+                Drain drain = tablet.drain(command);
+                prepared = new Prepared(index, command, keeper.loader().readAside(drain.toLoad(), drain::load), drain);
+            } else {
+                List<byte[]> rows = tablet.rowsBefore(command).toRead(command.getWritesList());
+                prepared = new Prepared(index, command, keeper.loader().hold(rows), null);
+            }
         }
         return prepared;
     }
@@ -303,13 +314,14 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (withdrawn && retired) {
             return List.of();
         }
-        TabletCommand logged = prepared(index, entry).command();
+        Prepared next = prepared(index, entry);
+        TabletCommand logged = next.command();
         // The controllers have disposed of the range as it was, and have given up any child.
         TabletCommand command =
                 withdrawn ? logged.toBuilder().clearSplit().clearAbsorb().build() : logged;
         Tablet.Applied applied;
         try {
-            applied = tablet.apply(index, command, () -> group().membersAt(index));
+            applied = tablet.apply(index, command, () -> group().membersAt(index), next.drain());
         } catch (StoreException e) {
             if (!keeper.store().isCorrupt()) {
                 throw e;

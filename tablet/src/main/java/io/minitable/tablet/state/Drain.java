@@ -3,10 +3,13 @@ package io.minitable.tablet.state;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.tablet.api.Change;
+import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry's share of ending decided parts. A committed part's rows become ordinary changes at its timestamp, and a dropped one's
@@ -14,89 +17,116 @@ import java.util.List;
  *
  * <p>The keys and the sizes of their rows are in memory. So every replica picks the same ones, and can load their rows beforehand.
  */
-final class Drain {
-    private final StoreReader store;
+public final class Drain {
     private final long tableId;
     private final Capture capture;
     private final Parts parts;
-    private final TabletCommand.Commits work;
+    private final List<Share> shares = new ArrayList<>();
 
-    private record Share(CommitPart part, PartKeys from, List<SortedKeys.Entry> keys) {}
+    private record Share(CommitPart part, PartKeys from, List<Row> rows) {}
 
-    Drain(StoreReader store, long tableId, Capture capture, Parts parts, TabletCommand.Commits work) {
-        this.store = store;
+    /** One key of a share. */
+    public static final class Row {
+        private final CommitId commit;
+        private final SortedKeys.Entry entry;
+
+        /** Without its timestamp, which the entry itself may bring. */
+        private @Nullable Change loaded;
+
+        private Row(CommitId commit, SortedKeys.Entry entry) {
+            this.commit = commit;
+            this.entry = entry;
+        }
+    }
+
+    /** Picks the keys before the entry's steps, which add and remove none. */
+    Drain(long tableId, Capture capture, Parts parts, TabletCommand.Commits work) {
         this.tableId = tableId;
         this.capture = capture;
         this.parts = parts;
-        this.work = work;
-    }
-
-    /** Before the entry's steps: the store's keys of the rows that {@link #run} may read after them. */
-    List<byte[]> toRead() {
-        List<byte[]> places = new ArrayList<>();
-        for (Share share : shares()) {
-            for (SortedKeys.Entry entry : share.keys()) {
-                if (PartKeys.isWritten(entry.note()) && share.part().earliest() != Long.MAX_VALUE) {
-                    long hash = entry.key().hash();
-                    places.add(StagedRows.locate(tableId, entry.key()));
-                    if (capture.includes(entry.key(), hash)) {
-                        places.add(Rows.locate(tableId, entry.key(), hash));
-                    }
+        List<CommitPart> named = work.getDrainsList().stream()
+                .distinct()
+                .flatMap(commit -> Stream.ofNullable(parts.get(commit)))
+                .toList();
+        int count = 0;
+        long bytes = 0;
+        for (boolean captured : new boolean[] {true, false}) {
+            for (CommitPart part : named) {
+                var share = new Share(part, part.keys(captured), new ArrayList<>());
+                for (var rest = share.from().entries().iterator();
+                        rest.hasNext() && count < work.getDrainKeys() && bytes < work.getDrainBytes();
+                        count++) {
+                    SortedKeys.Entry entry = rest.next();
+                    share.rows().add(new Row(part.id(), entry));
+                    bytes += entry.key().bytes().length + PartKeys.rowBytesOf(entry.note());
                 }
+                shares.add(share);
             }
         }
-        return places;
     }
 
-    /** Gives the changes in order of timestamp. None is above the tablet's time. */
-    List<Change> run(long time) {
+    /** The rows that it may have to read. */
+    public List<Row> toLoad() {
+        List<Row> rows = new ArrayList<>();
+        for (Share share : shares) {
+            if (share.part().earliest() != Long.MAX_VALUE) {
+                share.rows().stream()
+                        .filter(row -> PartKeys.isWritten(row.entry.note()))
+                        .forEach(rows::add);
+            }
+        }
+        return rows;
+    }
+
+    /** Any thread may call it until the entry is applied, since nothing else writes a locked key. */
+    public void load(StoreReader store, List<Row> rows) {
+        long bytes = 0;
+        for (int i = 0; i < rows.size() && bytes < ChangeWriter.BATCH_BYTES; i++) {
+            Row row = rows.get(i);
+            row.loaded = read(store, row);
+            bytes += ChangeCollector.bytesOf(row.loaded);
+        }
+    }
+
+    private Change read(StoreReader store, Row row) {
+        return StagedRows.change(store, tableId, capture, row.commit, 0, row.entry.key());
+    }
+
+    /** Gives the changes in order of timestamp. None is above the tablet's time. It reads the rows that were not loaded. */
+    List<Change> run(StoreReader store, long time) {
         List<Change> changes = new ArrayList<>();
         long bytes = 0;
-        for (Share share : shares()) {
+        for (Share share : shares) {
             CommitPart part = share.part();
-            if (!part.isDecided() || part.commitTimestamp() > time) {
+            long timestamp = part.commitTimestamp();
+            if (!part.isDecided() || timestamp > time) {
                 continue;
             }
-            int done = 0;
+            List<SortedKeys.Entry> done = new ArrayList<>(share.rows().size());
             // A key that was not captured when it was staged has a row before of unknown size.
-            for (; done < share.keys().size() && bytes < ChangeWriter.BATCH_BYTES; done++) {
-                SortedKeys.Entry entry = share.keys().get(done);
-                if (part.state() == CommitPart.State.COMMITTED && PartKeys.isWritten(entry.note())) {
-                    changes.add(StagedRows.change(store, tableId, capture, part.record(), entry.key()));
+            while (done.size() < share.rows().size() && bytes < ChangeWriter.BATCH_BYTES) {
+                Row row = share.rows().get(done.size());
+                done.add(row.entry);
+                if (timestamp != 0 && PartKeys.isWritten(row.entry.note())) {
+                    changes.add(at(timestamp, row.loaded == null ? read(store, row) : row.loaded));
                     bytes += ChangeCollector.bytesOf(changes.getLast());
                 }
             }
-            if (done > 0 || part.size() == 0) {
-                parts.release(part, share.from(), share.keys().subList(0, done), time);
+            if (!done.isEmpty() || part.size() == 0) {
+                parts.release(part, share.from(), done, time);
             }
         }
         changes.sort(Comparator.comparingLong(Change::timestamp));
         return changes;
     }
 
-    private List<Share> shares() {
-        List<Share> shares = new ArrayList<>();
-        int count = 0;
-        long bytes = 0;
-        List<CommitId> commits = work.getDrainsList().stream().distinct().toList();
-        for (boolean captured : new boolean[] {true, false}) {
-            for (CommitId commit : commits) {
-                CommitPart part = parts.get(commit);
-                if (part == null) {
-                    continue;
-                }
-                PartKeys from = part.keys(captured);
-                List<SortedKeys.Entry> keys = new ArrayList<>();
-                for (var rest = from.entries().iterator();
-                        rest.hasNext() && count < work.getDrainKeys() && bytes < work.getDrainBytes();
-                        count++) {
-                    keys.add(rest.next());
-                    bytes += keys.getLast().key().bytes().length
-                            + PartKeys.rowBytesOf(keys.getLast().note());
-                }
-                shares.add(new Share(part, from, keys));
-            }
-        }
-        return shares;
+    private static Change at(long timestamp, Change change) {
+        StoredRow after = change.after();
+        return new Change(
+                change.key(),
+                change.hash(),
+                timestamp,
+                change.before(),
+                after == null ? null : new StoredRow(change.key(), timestamp, after.value()));
     }
 }

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.protocol.PartRecord;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.StagedRow;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
@@ -35,13 +35,12 @@ public final class StagedRows {
     }
 
     /** What a committed part does to a key that it writes. That has been locked since it was staged, so its row is the one that was replaced. */
-    static Change change(StoreReader store, long tableId, Capture capture, PartRecord part, Key key) {
+    static Change change(StoreReader store, long tableId, Capture capture, CommitId commit, long timestamp, Key key) {
         byte[] stored = store.get(Space.ROWS, locate(tableId, key));
         checkState(stored != null, "a locked key has no staged row");
         StagedRow row = decode(stored);
-        checkState(row.getCommit().equals(part.getCommit()), "a locked key has another commit's staged row");
+        checkState(row.getCommit().equals(commit), "a locked key has another commit's staged row");
         long hash = key.hash();
-        long timestamp = part.getOutcome().getCommitTimestamp();
         return new Change(
                 key,
                 hash,

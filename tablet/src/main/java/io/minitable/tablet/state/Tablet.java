@@ -198,6 +198,11 @@ public final class Tablet {
      * @param members the group's members at this entry, who found the child of a split
      */
     public Applied apply(long index, TabletCommand command, Supplier<GroupMembers> members) {
+        return apply(index, command, members, null);
+    }
+
+    /** The same, with the entry's {@link #drain} if its rows have been loaded. */
+    public Applied apply(long index, TabletCommand command, Supplier<GroupMembers> members, @Nullable Drain prepared) {
         Formats.requireKnown(command.getFormatVersion(), "a log entry of tablet " + id());
         if (record.getFrozen()) {
             return applyFrozen(index, command);
@@ -225,10 +230,11 @@ public final class Tablet {
         long next = Math.max(writes.last(), Overrun.fixedBy(command));
         if (command.hasCommits()) {
             checkState(command.getWritesCount() == 0, "an entry has both writes and steps");
+            Drain drain = prepared == null ? drain(command) : prepared;
             var steps = new EntrySteps(this, command, next);
             results = steps.apply();
             next = Math.max(steps.time(), command.getCommits().getDrainTo());
-            changes = drain(command).run(next);
+            changes = drain.run(store, next);
             if (!changes.isEmpty()) {
                 // Their own timestamps may lie below earlier entries, so they would not tell this state from the last.
                 next = Math.max(next, last + 1);
@@ -306,8 +312,9 @@ public final class Tablet {
                 : writes.apply(write);
     }
 
-    private Drain drain(TabletCommand command) {
-        return new Drain(store, tableId(), capture, parts, command.getCommits());
+    /** What the entry would drain if it were applied next. */
+    public Drain drain(TabletCommand command) {
+        return new Drain(tableId(), capture, parts, command.getCommits());
     }
 
     /** How many results an entry has. */
@@ -694,11 +701,6 @@ public final class Tablet {
                 capture,
                 entry.getKnownRowsList(),
                 entry.getCountsCells() ? RowWidth.of(record) : RowWidth.UNKNOWN);
-    }
-
-    /** The store's keys of the rows that the entry would read if it were applied next. */
-    public List<byte[]> rowsToRead(TabletCommand entry) {
-        return entry.hasCommits() ? drain(entry).toRead() : rowsBefore(entry).toRead(entry.getWritesList());
     }
 
     /** The store's keys of the rows that a new request would read if it were applied next. */

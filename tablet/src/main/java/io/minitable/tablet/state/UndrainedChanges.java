@@ -74,7 +74,13 @@ final class UndrainedChanges implements ComingChanges {
             List<Change> changes = new ArrayList<>();
             for (Key key : written) {
                 if (keys.contains(key) && band.holds(key, key.hash())) {
-                    changes.add(StagedRows.change(snapshot, tableId, capture, part, key));
+                    changes.add(StagedRows.change(
+                            snapshot,
+                            tableId,
+                            capture,
+                            part.getCommit(),
+                            part.getOutcome().getCommitTimestamp(),
+                            key));
                 }
             }
             return changes;

@@ -61,8 +61,27 @@ public final class BufferedStore implements Store {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         PackedEdits.Edit edit = space == Space.ROWS ? held.find(key) : null;
-        edit = edit == null ? findBuffered(space, key) : edit;
+        return edit == null ? getUnheld(space, key) : edit.value();
+    }
+
+    private byte @Nullable [] getUnheld(Space space, byte[] key) {
+        PackedEdits.Edit edit = findBuffered(space, key);
         return edit == null ? store.get(space, key) : edit.value();
+    }
+
+    /** Its gets may block. */
+    StoreReader forAnyThread() {
+        return new StoreReader() {
+            @Override
+            public byte @Nullable [] get(Space space, byte[] key) {
+                return getUnheld(space, key);
+            }
+
+            @Override
+            public StoreCursor cursor(Span span) {
+                return BufferedStore.this.cursor(span);
+            }
+        };
     }
 
     synchronized PackedEdits.@Nullable Edit findBuffered(Space space, byte[] key) {

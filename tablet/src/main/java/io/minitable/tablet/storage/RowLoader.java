@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class RowLoader {
     private static final int TASKS_A_TURN = 4;
 
     private static final int MIN_ROWS_A_TASK = 4;
+    private static final int MIN_ITEMS_A_TASK = 64;
 
     /** More rows at once are worth the wake-up of a thread, and would hold up the loop. */
     private static final int MAX_ROWS_ON_LOOP = 2;
@@ -82,6 +84,20 @@ public final class RowLoader {
             rows.add(row);
         }
         return new Hold(CompletableFuture.allOf(loads), () -> rows.forEach(held::release));
+    }
+
+    /**
+     * For rows that nothing writes meanwhile, and so need not be kept up to date: has its threads read them, each for some of the items.
+     * That spares the loop all work on each row.
+     */
+    public <T> Hold readAside(List<T> items, BiConsumer<StoreReader, List<T>> reading) {
+        int itemsATask = Math.max(MIN_ITEMS_A_TASK, Math.ceilDiv(items.size(), TASKS_A_TURN));
+        return new Hold(
+                CompletableFuture.allOf(Lists.partition(items, itemsATask).stream()
+                        .map(some -> readers.run(() -> reading.accept(store.forAnyThread(), some))
+                                .handle((_, _) -> true))
+                        .toArray(CompletableFuture<?>[]::new)),
+                () -> {});
     }
 
     /** As {@link Pace#hurryWhile}. */
