@@ -21,6 +21,26 @@ class PlainProgramTest {
             }
             """;
 
+    private static final String TRANSFERS = """
+            import io.minitable.client.*;
+            import io.minitable.core.*;
+
+            void main(String[] controllers) {
+                try (var client = MinitableClient.connect(List.of(controllers))) {
+                    Table accounts = client.table("example_accounts");
+                    Table freezes = client.table("example_freezes");
+                    transfer(client, accounts, freezes);
+                    freezes.put(List.of("ann")).join();
+                    try {
+                        transfer(client, accounts, freezes);
+                    } catch (CompletionException failure) {
+                        IO.println(MinitableException.from(failure).state().code());
+                    }
+                    accounts.scan(KeyRange.ALL).forEach(row -> IO.println(row.values()));
+                }
+            }
+            """;
+
     @Test
     void theExampleInTheDocsRunsAsItIsPrinted(@TempDir Path folder) throws Exception {
         TestCluster cluster = TestCluster.shared();
@@ -34,6 +54,19 @@ class PlainProgramTest {
                         example.replace("main()", "main(String[] addresses)")
                                 .replaceFirst("List.of\\(\"127[^)]*", "List.of(addresses")))
                 .isEqualTo("[com.example/, Example, 648]\n");
+    }
+
+    @Test
+    void theCommitInTheDocsRunsAsItIsPrinted(@TempDir Path folder) throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        String example = Files.readString(TestCluster.ROOT.resolve("docs/java-client.md"))
+                .replaceFirst("(?s).*?## Commits.*?```java(.*?)```.*", "$1");
+        for (String line : example.lines().filter(each -> each.startsWith("//")).toList()) {
+            cluster.execute(line.replace("// CREATE TABLE ", "CREATE TABLE example_"));
+        }
+        cluster.execute("INSERT INTO example_accounts VALUES ('ann', 30), ('bob', 0)");
+
+        assertThat(run(folder, TRANSFERS + example)).isEqualTo("40001\n[ann, 20]\n[bob, 10]\n");
     }
 
     @Test
