@@ -114,7 +114,7 @@ def batches(server: Server) -> None:
             batch_kind(server, name, kind, rows)
 
 
-def copy(server: Server) -> None:
+def copy(server: Server, rate: str = "100%", names: tuple[str, ...] = ("COPY, first", "COPY, again")) -> None:
     keys = random.sample(range(KEYS), COPY_ROWS)
     lines = [f"{key}\t1\t{random.randbytes(352).hex()}\n" for key in keys]
     pieces = ["".join(lines[i : i + 1_000]).encode() for i in range(0, COPY_ROWS, 1_000)]
@@ -125,16 +125,33 @@ def copy(server: Server) -> None:
                 stream.write(piece)
         return COPY_ROWS
 
-    for name in "COPY, first", "COPY, again":
+    for name in names:
         server.create(TABLETS)
         if server.cluster:
-            server.sql.execute("CALL minitable.create_sample('docs', '100%')")
+            server.sql.execute("CALL minitable.create_sample('docs', %s)", [rate])
         server.report(name, load)
         server.require("SELECT count(*), sum(id) FROM docs", COPY_ROWS, sum(keys))
 
 
+def commits(server: Server) -> None:
+    """Batches and COPY beside a 1% sample: with default settings, and then row by row."""
+    for order in ("strict", "by_key") if server.cluster else ("strict",):
+        server.create(TABLETS)
+        if server.cluster:
+            server.sql.execute("CALL minitable.create_sample('docs', '1%')")
+            server.sql.execute(f"SET minitable.batch_order = {order}".encode())
+        rows: dict[int, int] = {}
+        for kind in "all columns", "counter":
+            batch_kind(server, f"scattered, {order}", kind, rows)
+    copy(server, "1%")
+    if server.sql.execute("SELECT 1 FROM pg_settings WHERE name = 'minitable.atomic'").fetchone():
+        server.sql.execute("SET minitable.atomic = off")
+        copy(server, "1%", ("COPY, row by row",))
+        server.sql.execute("RESET minitable.atomic")
+
+
 def main() -> None:
-    stages = {"singles": singles, "batches": batches, "copy": copy}
+    stages = {"singles": singles, "batches": batches, "copy": copy, "commits": commits}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("address")
     parser.add_argument("--cluster", type=Path, help="Minitable's folder; without it, the server is PostgreSQL")

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
@@ -77,6 +78,37 @@ class StoredFormatsTest {
             eventually(StoredFormatsTest::assertWhatTheFirstReleaseLacked);
             eventually(() -> assertWhatTheFourthReleaseAdded(release));
         }
+    }
+
+    @Test
+    void untilTheUpgradeIsFinishedWritesGoRowByRowAndOnlyPlainBlocksAreTaken() throws Exception {
+        try (Program _ = startOn("release-5", "data")) {
+            eventually(StoredFormatsTest::assertAllIsThere);
+            try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
+                String move = "BEGIN; INSERT INTO moved SELECT * FROM queued; DELETE FROM queued; COMMIT";
+                String rows = "SELECT (SELECT sum(id) FROM queued), (SELECT sum(id) FROM moved)";
+                Sql.execute(admin, "CREATE TABLE queued (id int PRIMARY KEY); CREATE TABLE moved (id int PRIMARY KEY)");
+                assertFails(admin, "40003", "INSERT INTO queued VALUES (1), (2); SELECT 1 / 0");
+                assertFails(admin, "0A000", "BEGIN; INSERT INTO queued VALUES (3)");
+
+                Sql.execute(admin, "SET minitable.transactions = buffered");
+                Sql.execute(admin, "BEGIN; TRUNCATE queued; INSERT INTO queued VALUES (10), (20); COMMIT");
+                Sql.execute(admin, "BEGIN; INSERT INTO queued VALUES (30), (40); COMMIT");
+                assertFails(admin, "0A000", move);
+                assertFails(admin, "0A000", "BEGIN; DELETE FROM queued WHERE id = 10; COMMIT");
+                assertThat(TestCluster.query(admin, rows)).containsExactly(Arrays.asList("100", null));
+
+                assertOnlyTheLastStepIsLeft();
+                Sql.execute(admin, "RESET minitable.transactions");
+                Sql.execute(admin, move);
+                assertThat(TestCluster.query(admin, rows)).containsExactly(Arrays.asList(null, "100"));
+            }
+        }
+    }
+
+    private static void assertFails(Connection connection, String sqlState, String statements) throws SQLException {
+        assertThatThrownBy(() -> Sql.execute(connection, statements)).hasFieldOrPropertyWithValue("SQLState", sqlState);
+        Sql.execute(connection, "ROLLBACK");
     }
 
     @Test
