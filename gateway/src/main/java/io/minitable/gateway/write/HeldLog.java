@@ -129,6 +129,15 @@ final class HeldLog implements AutoCloseable {
         return position == NONE ? Optional.empty() : Optional.of(read(position).entry());
     }
 
+    /** The first entry of a key that has one. */
+    Entry first(Key key) {
+        Link link = read(index.get(key, NONE));
+        while (link.previous() != NONE) {
+            link = read(link.previous());
+        }
+        return link.entry();
+    }
+
     /** The key's entries, from the first. */
     List<Entry> chain(Key key) {
         List<Entry> entries = new ArrayList<>();

@@ -125,6 +125,10 @@ final class SpooledRows implements HeldRows {
                 && revisable.putIfAbsent(statement.number, statement) == null) {
             block.keepRevisable(STATEMENT_BYTES + statement.revision.heapBytes());
         }
+        if (isRevisable() && has(change.key())) {
+            // Running a key's statements again takes its whole chain onto the heap.
+            block.keepRevisable(change.heapBytes());
+        }
         log.append(new Entry(statement.number, effect, change, net));
     }
 
@@ -240,7 +244,7 @@ final class SpooledRows implements HeldRows {
 
     /** The error of a block whose net change has missed. */
     MinitableException overtaken(StatementContext context, Change net) {
-        Entry first = log.chain(net.key()).getFirst();
+        Entry first = log.first(net.key());
         return first.effect() == Effect.ADDED && first.change().isConditional()
                 ? NewRows.duplicate(context, table, net.key())
                 : changedMeanwhile(net.key());
