@@ -31,10 +31,14 @@ import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.PinStep;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.SnapshotChunk;
+import io.minitable.protocol.SourceRowsRequest;
 import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.VersionRequest;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRows;
+import io.minitable.rpc.methods.ShardMethods;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.VirtualServers.Server;
 import io.minitable.tablet.api.TabletView;
@@ -203,6 +207,25 @@ class ReadsBesideCommitsTest {
         assertThat(cluster.world.await(complete))
                 .isEqualTo(cluster.world.await(current))
                 .isNotEqualTo(before);
+    }
+
+    @Test
+    void sampledRowsAreWoundBackBelowAPartThatMayStillCommit() {
+        cluster.sampleEverything();
+        Part part = hold(puts(1, 2, "new"));
+        cluster.until(() -> cluster.led(0).last() > part.heldAt);
+        long later = cluster.write(puts(2, 3, "later")).getFirst();
+
+        SnapshotChunk chunk = cluster.call(
+                cluster.leader(0),
+                ShardMethods.SOURCE_ROWS,
+                SourceRowsRequest.newBuilder()
+                        .setTableId(TABLE)
+                        .setHashes(Messages.of(HashBand.ALL))
+                        .setTimestamp(later)
+                        .build());
+        assertThat(chunk.getAt()).isEqualTo(part.heldAt - 1);
+        assertThat(values(new PackedRows(chunk))).hasSize(4).containsOnly(value("old"));
     }
 
     @Test
