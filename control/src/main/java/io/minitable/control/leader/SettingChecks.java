@@ -26,8 +26,8 @@ public final class SettingChecks {
             replication.sync_delay replication.tick sample.audit_interval sample.dictionary_memory
             sample.fold_interval sample.intake_bytes sample.join_memory sample.memory sample.query_threads
             sample.queue_bytes sample.retention sample.reuse sample.reuse_memory sample.scan_threads
-            tablet.cache_bytes tablet.forward_message_bytes tablet.lock_bytes tablet.merge_bytes tablet.pending_write_bytes
-            tablet.pin_bytes tablet.proposal_interval tablet.query_memory tablet.query_threads
+            tablet.cache_bytes tablet.drain_bytes tablet.forward_message_bytes tablet.lock_bytes tablet.merge_bytes
+            tablet.pending_write_bytes tablet.pin_bytes tablet.proposal_interval tablet.query_memory tablet.query_threads
             tablet.reserved_disk_bytes tablet.scan_threads tablet.scrub_interval tablet.shortest_tick tablet.tick
             tablet.worker_idle_limit tablet.write_buffer_bytes""".split("\\s+"));
 

@@ -43,11 +43,8 @@ final class CommitProposer {
     /** A drain is applied in one go, on the loop that all of a node's tablets share. */
     private static final int DRAIN_KEYS = 1024;
 
-    private static final int DRAIN_BYTES = 1 << 20;
-    /** A part with more keys or bytes is drained in {@link DrainTurns}. */
+    /** A part with more keys, or with more than an eighth of the bytes of a drain, is drained in {@link DrainTurns}. */
     private static final int SMALL_KEYS = 128;
-
-    private static final int SMALL_BYTES = 128 << 10;
 
     /** Silence is counted in checks, so a leader that was paused does not blame the coordinators. */
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
@@ -119,12 +116,14 @@ final class CommitProposer {
 
     private CommitStep withTimeToSend(CommitStep step) {
         CommitPart part = parts.get(step.getCommit());
-        return part == null || !step.hasHold() || !(PartTimes.goesAhead(part) || PartTimes.isShownAhead(part))
+        return part == null
+                        || !step.hasHold()
+                        || !(replicas.partTimes().goesAhead(part) || PartTimes.isShownAhead(part))
                 ? step
                 : step.toBuilder()
                         .setHold(step.getHold().toBuilder()
                                 .setLeadMicros(step.getHold().getLeadMicros()
-                                        + PartTimes.sendingMicros(step.getCommit(), replicas.leading())))
+                                        + replicas.partTimes().sendingMicros(step.getCommit(), replicas.leading())))
                         .build();
     }
 
@@ -203,8 +202,8 @@ final class CommitProposer {
     private void addDrains(Commits.Builder work) {
         for (Due due : dueParts(work)) {
             CommitPart part = due.part();
-            boolean isSmall = part.size() <= SMALL_KEYS && part.bytes() <= SMALL_BYTES;
-            if (!isSmall && !PartTimes.hasFewCapturedRows(part)) {
+            boolean isSmall = part.size() <= SMALL_KEYS && part.bytes() <= replicas.drainBytes() / 8;
+            if (!isSmall && !replicas.partTimes().hasFewCapturedRows(part)) {
                 askForTurn();
             } else if (inFlight.stream()
                     .noneMatch(logged -> logged.getDrainsList().contains(part.id()))) {
@@ -245,7 +244,8 @@ final class CommitProposer {
                 .sorted(Comparator.comparingInt(CommitPart::size))
                 .toList()) {
             long timestamp = part.isDecided() ? part.commitTimestamp() : told.getOrDefault(part.id(), 0L);
-            long dueMicros = timestamp == 0 ? 0 : timestamp + PartTimes.drainDelayMicros(part);
+            long dueMicros =
+                    timestamp == 0 ? 0 : timestamp + replicas.partTimes().drainDelayMicros(part);
             if (nowMicros == 0
                     || dueMicros <= Math.max(nowMicros, replica.last())
                     || dueMicros > nowMicros + MAX_WAIT_MICROS) {
@@ -270,7 +270,7 @@ final class CommitProposer {
         long entries = inFlight.stream()
                 .filter(work -> work.getDrainsList().contains(part.id()))
                 .count();
-        return entries > 0 && part.size() <= entries * DRAIN_KEYS && part.bytes() <= entries * DRAIN_BYTES;
+        return entries > 0 && part.size() <= entries * DRAIN_KEYS && part.bytes() <= entries * replicas.drainBytes();
     }
 
     private void drainAfter(Duration wait) {
@@ -281,7 +281,7 @@ final class CommitProposer {
     }
 
     private CompletableFuture<?> log(Commits.Builder draft, List<Waiting> packed) {
-        Commits work = draft.setDrainBytes(DRAIN_BYTES).build();
+        Commits work = draft.setDrainBytes(replicas.drainBytes()).build();
         inFlight.add(work);
         CompletableFuture<?> applied = replica.proposer()
                 .commandWithResults(TabletCommand.newBuilder().setCommits(work))

@@ -7,8 +7,6 @@ import java.util.List;
 
 /** The time that a leader leaves between a large part's hold and its drain, so that analysts have its rows before they need them. */
 public final class PartTimes {
-    /** A part with more captured bytes has them sent ahead of its timestamp. */
-    private static final long LARGE_BYTES = 64 << 10;
     /** A part with more keys has its rows shown to the tablet's watcher ahead of its timestamp. */
     private static final int LARGE_KEYS = 1024;
 
@@ -18,10 +16,15 @@ public final class PartTimes {
     private static final long MAX_SENDING_MICROS = 10 * Micros.PER_SECOND;
     private static final long CROSSING_MICROS = 150_000;
 
-    private PartTimes() {}
+    /** A part with more captured bytes has them sent ahead of its timestamp. */
+    private final long largeBytes;
+
+    PartTimes(int drainBytes) {
+        this.largeBytes = drainBytes / 16;
+    }
 
     /** What is added to the lead of a hold. The node's leaders share their threads, so it counts all their parts of the commit. */
-    static long sendingMicros(CommitId commit, List<Replica> leaders) {
+    long sendingMicros(CommitId commit, List<Replica> leaders) {
         long sending = 0;
         long showing = 0;
         for (Replica replica : leaders) {
@@ -37,17 +40,17 @@ public final class PartTimes {
     }
 
     /** How long after its timestamp its drain begins. Until then, the feeds that have its rows cross that timestamp. */
-    static long drainDelayMicros(CommitPart part) {
+    long drainDelayMicros(CommitPart part) {
         return goesAhead(part) ? CROSSING_MICROS : 0;
     }
 
-    static boolean goesAhead(CommitPart part) {
-        return part.capturedBytes() > LARGE_BYTES && !part.isDraining();
+    boolean goesAhead(CommitPart part) {
+        return part.capturedBytes() > largeBytes && !part.isDraining();
     }
 
     /** Whether it has some, and too few to be sent ahead. */
-    static boolean hasFewCapturedRows(CommitPart part) {
-        return part.hasCapturedRows() && part.capturedBytes() <= LARGE_BYTES;
+    boolean hasFewCapturedRows(CommitPart part) {
+        return part.hasCapturedRows() && part.capturedBytes() <= largeBytes;
     }
 
     public static boolean isShownAhead(CommitPart part) {

@@ -475,7 +475,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         return tablet.parts().isEmpty()
                 ? List.of()
                 : tablet.parts().all().stream()
-                        .filter(part -> part.state() == CommitPart.State.COMMITTED && PartTimes.goesAhead(part))
+                        .filter(part -> part.state() == CommitPart.State.COMMITTED
+                                && replicas.partTimes().goesAhead(part))
                         .map(part -> new LargeCommit(part.id(), part.commitTimestamp()))
                         .toList();
     }

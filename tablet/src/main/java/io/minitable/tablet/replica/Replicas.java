@@ -69,6 +69,8 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final ProposalTurns turns;
     private final Worker sender;
     private final DrainTurns drainTurns;
+    private final int drainBytes;
+    private final PartTimes partTimes;
     private final Pins pins;
     private final Mender mender;
     private final NodeTime time;
@@ -101,6 +103,8 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
         this.drainTurns = new DrainTurns(environment.loop());
+        this.drainBytes = settings.drainBytes();
+        this.partTimes = new PartTimes(drainBytes);
         this.pins = new Pins(environment);
         this.mender = new Mender(environment, this, store);
         mender.serve();
@@ -189,6 +193,14 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     public NodeTime time() {
         return time;
+    }
+
+    int drainBytes() {
+        return drainBytes;
+    }
+
+    PartTimes partTimes() {
+        return partTimes;
     }
 
     DrainTurns drainTurns() {

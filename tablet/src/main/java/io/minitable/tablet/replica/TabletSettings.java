@@ -15,12 +15,16 @@ public record TabletSettings(
         Duration proposalInterval,
         long pendingWriteBytes,
         long lockBytes,
+        int drainBytes,
         long mergeBytes,
         Duration scrubInterval,
         StoreOptions store) {
 
     /** A merge's entry has up to this much of rows, of changes and of retry records, and must fit in one command. */
     static final long MAX_MERGE_BYTES = 4 << 20;
+
+    /** A drain is applied in one go, on the loop. */
+    private static final long MAX_DRAIN_BYTES = 1 << 20;
 
     public static TabletSettings read(Settings settings) {
         long reservedBytes = settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20);
@@ -30,6 +34,7 @@ public record TabletSettings(
                 settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
                 settings.bytes("tablet.lock_bytes", Runtime.getRuntime().maxMemory() / 4),
+                (int) Math.min(settings.bytes("tablet.drain_bytes", MAX_DRAIN_BYTES), MAX_DRAIN_BYTES),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
