@@ -21,4 +21,4 @@ An `ALTER` during the filling fails the commit with `40001`. Speed was not measu
 
 **Tests.** `InterruptedWritesTest.aGatewayThatDiesDuringAReloadLeavesTheOldRows`, and the two of reloads in `BufferedBlocksTest`.
 `ReloadedSamplesTest` has the watermark and the wait.
-Its `@KnownBug` has the rows' times between the swap and the empty updates. Updating before the swap only moves the gap, unless the watermark is held meanwhile, so both cures are among those that lost.
+The rows' times between the swap and the empty updates stayed a known bug, until [a block's DDL became part of its commit](../ddl-in-commits.md). What this page describes is now only the way of a reload that goes row by row.

@@ -190,6 +190,16 @@ class DefinitionsInBlocksTest {
     }
 
     @Test
+    void aViewIsMadeButNotReplacedBesideRowsInAnOlderTable() throws SQLException {
+        String logged = "; UPDATE log@ SET n = n + 1 WHERE id = 1; COMMIT";
+        load("BEGIN; CREATE VIEW v@ AS SELECT n FROM t@" + logged);
+
+        loader.refuses("0A000", named("BEGIN; CREATE OR REPLACE VIEW v@ AS SELECT 5 AS n" + logged));
+
+        assertThat(seen("SELECT v.n, log.n FROM v@ v, log@ log")).isEqualTo("0|1");
+    }
+
+    @Test
     void temporaryTablesAreMadeRenamedAndDroppedWithTheRest() throws SQLException {
         load("CREATE TEMP TABLE a@ AS SELECT 1 AS n");
 

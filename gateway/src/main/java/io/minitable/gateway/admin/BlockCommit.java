@@ -12,6 +12,7 @@ import io.minitable.gateway.statement.HeldDefinitions.Step;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldCommit;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.TemporaryName;
@@ -126,23 +127,31 @@ public final class BlockCommit {
     }
 
     /**
-     * A table that has only lost its name goes on serving statements that were bound before. If the name has passed to another, they would
-     * read the old one beside the block's rows in a third.
+     * A table that has only lost its name, and a view that is replaced, go on serving the statements that were bound before. If the name has
+     * a new meaning, those would read the old one beside the block's rows in another table.
      */
     private void requireNoRowsBesideSwap(Catalog now) {
         Catalog after = definitions.applyTo(now);
-        boolean swaps = formerNames.entrySet().stream()
-                .filter(former -> !TemporaryName.is(former.getValue()) && after.hasRelation(former.getValue()))
-                .anyMatch(former -> after.table(former.getKey())
+        Stream<String> ofTables = formerNames.entrySet().stream()
+                .filter(former -> after.table(former.getKey())
                         .filter(table -> !table.name().equals(former.getValue()))
-                        .isPresent());
-        if (swaps
-                && due.stream()
-                        .anyMatch(written ->
-                                !HeldDefinitions.isHeld(written.table().id()))) {
+                        .isPresent())
+                .map(Map.Entry::getValue);
+        Stream<String> ofViews = now.views().all().stream()
+                .filter(view -> after.views()
+                        .named(view.getName())
+                        .filter(kept -> kept.getOrdinal() == view.getOrdinal()
+                                && kept.getSql().equals(view.getSql()))
+                        .isEmpty())
+                .map(ViewDescriptor::getName);
+        boolean writesStoredTable = due.stream()
+                .anyMatch(written -> !HeldDefinitions.isHeld(written.table().id()));
+        if (writesStoredTable
+                && Stream.concat(ofTables, ofViews)
+                        .anyMatch(name -> !TemporaryName.is(name) && after.hasRelation(name))) {
             throw Errors.unsupported(
-                    "a block that gives a renamed table's name to another, and also writes to a table that it has not made",
-                    "Nothing was written. Drop the old table instead of renaming it, or commit the rows separately.");
+                    "a block that replaces a view, or a table by renames, and also writes to a table that it has not made or emptied",
+                    "Nothing was written. Commit the rows separately, or drop the old table instead of renaming it.");
         }
     }
 
