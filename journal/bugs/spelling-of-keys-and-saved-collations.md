@@ -29,6 +29,22 @@ A key of `GROUP BY`, `ORDER BY` or `DISTINCT ON` is the first item or key that i
 
 **Cause.** A column cannot have a collation, and the statement dropped it.
 
-**Fix.** It gives `0A000`, as `CREATE TABLE` does for a column with `COLLATE`. A text that has the collation of a `name`, such as `relname::text`, is still saved with the default one if the statement has no `COLLATE`, since refusing it would stop copies of the catalog.
+**First fix.** It gave `0A000`. A text with the collation of a `name`, such as `relname::text`, still lost it, since a refusal would have stopped copies of the catalog.
+
+**Fix.** A column keeps its collation (`Column.collation`), from `CREATE TABLE AS` or its own `COLLATE`. Scans, `excluded` and generated columns read it. It waits for cluster version 6.
+
+**Not chosen.** A collation inside `SqlType` or `ColumnType`. All collations sort alike, and the binder already turns one into the choice of a function. Every comparison of types in the planner, the engines and the keys would have had to ignore it.
 
 **Test.** `schema/saved.sql`.
+
+## The collation of `convert_from`
+
+**How it showed.** `lower(convert_from(b, 'UTF8'))` changed `É`, and PostgreSQL does not.
+
+**Cause.** There the encoding is a `name`, so the literal has the collation `"C"`, and passes it to the result.
+
+**Fix.** The same here. Views and functions now store the cluster version that they were made under, and earlier ones keep the default collation.
+
+**Left.** A column's default stores no version, so `convert_from` has the default collation in all of them.
+
+**Tests.** `schema/saved.sql` and `ReleasedViewsTest`.

@@ -16,9 +16,37 @@ create table bad (a, b) as values (1)
 select * from bad
 create temp table public.bad (a int)
 refused: create table bad as select at - at from sales
-refused: create table bad as select name collate "C" from sales
-refused: create table bad as select upper(t) from (select 'École' collate "C" t) s order by 1
-refused: create table bad as select array[name collate "C"] from sales union all select tags from sales
 create table lettered as select lower('École' collate "C") collate "default" a, t collate "default" b, length(t), name, 'x'::name n from (select name, name collate "C" t from sales) s order by s.name collate "C"
 select lower(a), b, length, name, n::text from lettered
 drop table sales, copied, totals, shape, lettered
+-- A column keeps its collation.
+create table words (k text collate "C" primary key, plain text, c varchar(9) not null collate "C" default 'É', u text collate pg_c_utf8, list text[] collate "C", low text generated always as (lower(k)) stored, d text collate "default")
+insert into words (k, plain, u, list, d) values ('AÉ', 'Ü', '٣É', '{É}', 'É'), ('Ñ', 'É', 'Ü', '{Ü}', 'Ü')
+select lower(k), lower(plain), lower(c), u ~ '^\d', lower(list[1]), low, lower(d), lower(plain || k), k ilike 'aé' from words
+select lower(k collate "default"), upper(lower(plain) || c) from words where k = 'AÉ'
+alter table words add column added text collate "C" default 'É'
+alter table words rename column c to renamed
+update words set plain = lower(renamed) || lower(plain) where k = 'Ñ' returning plain, lower(added)
+insert into words (k, renamed) values ('Ñ', 'Ü') on conflict (k) do update set d = lower(excluded.renamed) || lower(words.added)
+select lower(renamed), lower(added), plain, d from words
+select column_name, collation_name from information_schema.columns where table_name = 'words'
+select attname, collname from pg_attribute join pg_collation c on c.oid = attcollation where attrelid = 'words'::regclass and collname <> 'default'
+create table bad (n int collate "C")
+create table "É" as select plain collate "C" a, upper(k) b, array[plain collate "C"] c, plain, k collate "default" e, length(k) from words
+select lower(a), lower(b), lower(c[1]), lower(plain), lower(e), length from "É"
+create table names as select relname::text t, relname, convert_from('\xc389', 'UTF8') f from pg_class where relname = 'É'
+select lower(t), lower(relname), lower(f) from names
+select lower(convert_from(convert_to(plain, 'UTF8'), 'UTF8')), lower(convert_from(convert_to(plain, 'UTF8'), 'UTF8') collate "default") from words
+create view decoded as select convert_from(convert_to(plain, 'UTF8'), 'UTF8') t from words
+create function decoded_lower(b bytea) returns text return lower(convert_from(b, 'UTF8'))
+select lower(t), decoded_lower('\xc389') from decoded
+-- A whole row is the same whatever its collations are.
+create view lettered as select k, plain collate "C" as t from words
+create view whole as select to_jsonb(lettered) j from lettered
+create or replace view lettered as select k, plain collate "C" as t, u from words
+select to_jsonb(x) from lettered x (p, q)
+select j from whole
+select to_jsonb(x) ? 'k', to_jsonb(x) ? 'p' from words x (p)
+drop view whole, lettered, decoded
+drop function decoded_lower
+drop table words, "É", names

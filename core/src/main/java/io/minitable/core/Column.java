@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped whether it only holds its position, so that no other column reads its cells
  * @param hidden whether it is the key that a table without a primary key was given, which SQL shows only where it is named
  * @param generation how it follows from the key, if it does. The source's cell of such a column is never read.
+ * @param collation the default unless it holds text
  */
 public record Column(
         String name,
@@ -19,17 +20,18 @@ public record Column(
         @Nullable String defaultSql,
         boolean dropped,
         boolean hidden,
-        @Nullable Generation generation) {
+        @Nullable Generation generation,
+        Collation collation) {
 
     /** Its values are random, so that rows spread over the tablets, and a sample has its share of rows that are equal. */
-    public static final Column ROW_ID = new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null);
+    public static final Column ROW_ID = new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null, Collation.DEFAULT);
 
     public Column {
         defaultValue = defaultValue == null ? null : type.coerce(defaultValue);
     }
 
     public Column(String name, ColumnType type, boolean notNull, @Nullable Object defaultValue) {
-        this(name, type, notNull, defaultValue, null, false, false, null);
+        this(name, type, notNull, defaultValue, null, false, false, null, Collation.DEFAULT);
     }
 
     /** A column that may be NULL, and is by default. */
@@ -38,23 +40,27 @@ public record Column(
     }
 
     public Column withName(String newName) {
-        return new Column(newName, type, notNull, defaultValue, defaultSql, dropped, hidden, generation);
+        return new Column(newName, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, collation);
     }
 
     public Column withNotNull(boolean required) {
-        return new Column(name, type, required, defaultValue, defaultSql, dropped, hidden, generation);
+        return new Column(name, type, required, defaultValue, defaultSql, dropped, hidden, generation, collation);
     }
 
     public Column withDefaultSql(String sql) {
-        return new Column(name, type, notNull, defaultValue, sql, dropped, hidden, generation);
+        return new Column(name, type, notNull, defaultValue, sql, dropped, hidden, generation, collation);
     }
 
     public Column withDefaultValue(@Nullable Object value) {
-        return new Column(name, type, notNull, value, defaultSql, dropped, hidden, generation);
+        return new Column(name, type, notNull, value, defaultSql, dropped, hidden, generation, collation);
+    }
+
+    public Column withCollation(Collation other) {
+        return new Column(name, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, other);
     }
 
     public Column generatedAs(Generation expression) {
-        return new Column(name, type, notNull, null, null, dropped, hidden, expression);
+        return new Column(name, type, notNull, null, null, dropped, hidden, expression, collation);
     }
 
     public boolean isGenerated() {
@@ -78,7 +84,8 @@ public record Column(
                 null,
                 true,
                 false,
-                generation);
+                generation,
+ collation);
     }
 
     /** The value as this column stores it, or an error if the column does not take it. */

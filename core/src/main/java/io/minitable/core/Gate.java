@@ -5,6 +5,9 @@ package io.minitable.core;
  * deleted once {@link Build#oldest} has reached its version.
  */
 public enum Gate {
+    /** Columns that keep a collation, and the collation "C" of {@code convert_from}. */
+    COLLATIONS(6),
+
     /** Clients ask the controllers which tablets have moved. */
     ROUTE_NEWS(6),
 

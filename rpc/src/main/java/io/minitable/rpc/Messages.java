@@ -1,5 +1,6 @@
 package io.minitable.rpc;
 
+import io.minitable.core.Collation;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Cells;
 import io.minitable.core.ClusterVersion;
@@ -195,6 +196,9 @@ public final class Messages {
         if (column.type().elementKind() != null) {
             message.setElementKind(column.type().elementKind().name());
         }
+        if (column.collation() != Collation.DEFAULT) {
+            message.setCollation(column.collation().name());
+        }
         if (column.defaultSql() != null) {
             message.setDefaultSql(column.defaultSql());
         }
@@ -230,7 +234,8 @@ public final class Messages {
                                 column.getGeneratedSql(),
                                 column.getGeneratedKeyNamesList(),
                                 ClusterVersion.stored(column.getGeneratedVersion()))
-                        : null);
+                        : null,
+                column.getCollation().isEmpty() ? Collation.DEFAULT : Collation.valueOf(column.getCollation()));
     }
 
     public static Failure of(MinitableException error) {

@@ -34,7 +34,7 @@ final class ColumnChanges {
     /** A column of a new table. */
     Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
         Column column =
-                new Column(definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null);
+                new Column(definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null).withCollation(Binder.collationOf(definition, context.namespace().clusterVersion()));
         if (definition.generatedSql() != null) {
             return column.generatedAs(new Generation(
                     definition.generatedSql(),
@@ -47,7 +47,7 @@ final class ColumnChanges {
         }
         Column written = withDefault(column, sql);
         return WrittenDefault.isConstant(column, sql)
-                ? new Column(column.name(), column.type(), column.notNull(), defaultNow(written))
+                ? column.withDefaultValue(defaultNow(written))
                 : written;
     }
 

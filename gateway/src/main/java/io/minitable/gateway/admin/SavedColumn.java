@@ -1,5 +1,6 @@
 package io.minitable.gateway.admin;
 
+import io.minitable.core.Collation;
 import com.google.common.base.CharMatcher;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -28,6 +29,7 @@ final class SavedColumn {
     private final String name;
     private final boolean isArray;
     private final SqlType element;
+    private final Collation collation;
 
     /** A column that repeats a stored one keeps its length or precision, which this has. Otherwise it is negative. */
     private final int modifier;
@@ -35,7 +37,8 @@ final class SavedColumn {
     private int mostDecimals;
     private int mostWholeDigits;
 
-    SavedColumn(String name, Table.Field field) {
+    SavedColumn(String name, Table.Field field, Collation collation) {
+        this.collation = collation;
         this.name = name;
         this.isArray = field.type().kind().isArray();
         this.element = isArray ? field.type().element() : field.type();
@@ -110,7 +113,7 @@ final class SavedColumn {
     }
 
     private Column of(ColumnType type) {
-        return Column.of(name, isArray ? type.array() : type);
+        return Column.of(name, isArray ? type.array() : type).withCollation(collation);
     }
 
     private static @Nullable Object mapElements(@Nullable Object value, UnaryOperator<Object> change) {

@@ -1,5 +1,6 @@
 package io.minitable.gateway.admin;
 
+import io.minitable.core.Collation;
 import com.google.common.collect.Iterables;
 import io.minitable.control.ControlClient;
 import io.minitable.core.Column;
@@ -32,16 +33,18 @@ final class SavedQuery {
     private final StatementContext context;
     private final Statement.CreateTableAs create;
     private final BoundQuery query;
+    private final List<Collation> collations;
 
-    private SavedQuery(StatementContext context, Statement.CreateTableAs create, BoundQuery query) {
+    private SavedQuery(StatementContext context, Statement.CreateTableAs create, Binder.ToSave bound) {
         this.context = context;
         this.create = create;
-        this.query = query;
+        this.query = bound.query();
+        this.collations = bound.collations();
     }
 
     static Plan plan(Statement.CreateTableAs create, Parameters parameters, StatementContext context) {
-        BoundQuery query = Binder.bindToSave(create.query(), context.namespace(), parameters);
-        return new Plan(query.parameterTypes(), null, () -> Result.done(new SavedQuery(context, create, query).run()));
+        Binder.ToSave bound = Binder.bindToSave(create.query(), context.namespace(), parameters);
+        return new Plan(bound.query().parameterTypes(), null, () -> Result.done(new SavedQuery(context, create, bound).run()));
     }
 
     private String run() {
@@ -119,7 +122,7 @@ final class SavedQuery {
         }
         List<SavedColumn> columns = new ArrayList<>();
         for (Table.Field field : fields) {
-            columns.add(new SavedColumn(Iterables.get(create.columns(), columns.size(), field.name()), field));
+            columns.add(new SavedColumn(Iterables.get(create.columns(), columns.size(), field.name()), field, collations.get(columns.size())));
         }
         return columns;
     }

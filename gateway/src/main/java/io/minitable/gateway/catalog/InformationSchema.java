@@ -2,6 +2,7 @@ package io.minitable.gateway.catalog;
 
 import static io.minitable.gateway.statement.Rows.row;
 
+import io.minitable.core.Collation;
 import io.minitable.core.ColumnType;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
@@ -60,10 +61,10 @@ final class InformationSchema {
           column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4,
           numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
           udt_name name, udt_catalog name, character_octet_length int4, dtd_identifier name, is_updatable varchar,
-          is_generated varchar, generation_expression varchar,
+          is_generated varchar, generation_expression varchar, collation_name name,
           udt_schema name=pg_catalog, interval_type varchar, interval_precision int4, character_set_catalog name,
           character_set_schema name, character_set_name name, collation_catalog name, collation_schema name,
-          collation_name name, domain_catalog name, domain_schema name, domain_name name, scope_catalog name,
+          domain_catalog name, domain_schema name, domain_name name, scope_catalog name,
           scope_schema name, scope_name name, maximum_cardinality int4, is_self_referencing varchar=NO,
           is_identity varchar=NO, identity_generation varchar, identity_start varchar, identity_increment varchar,
           identity_maximum varchar, identity_minimum varchar, identity_cycle varchar=NO""",
@@ -136,7 +137,8 @@ final class InformationSchema {
                 Short.toString(column.number()),
                 yesOrNo(table.isStored()),
                 column.isGenerated() ? "ALWAYS" : "NEVER",
-                column.isGenerated() ? column.defaultSql() : null);
+                column.isGenerated() ? column.defaultSql() : null,
+ column.collation() == Collation.DEFAULT ? null : column.collation().sqlName());
     }
 
     private static @Nullable Integer octetLength(Listed.Attribute column) {

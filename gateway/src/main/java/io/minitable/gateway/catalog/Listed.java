@@ -1,5 +1,6 @@
 package io.minitable.gateway.catalog;
 
+import io.minitable.core.Collation;
 import com.google.common.collect.Streams;
 import io.minitable.control.state.Ownership;
 import io.minitable.core.Column;
@@ -60,7 +61,8 @@ record Listed(
             @Nullable ColumnType stored,
             boolean notNull,
             @Nullable String defaultSql,
-            boolean isGenerated) {
+            boolean isGenerated,
+ Collation collation) {
         int modifier() {
             return stored == null ? -1 : PgType.modifier(stored);
         }
@@ -84,7 +86,7 @@ record Listed(
         List<Attribute> attributes = new ArrayList<>();
         for (Table.Field field : table.columns()) {
             attributes.add(new Attribute(
-                    (short) (attributes.size() + 1), field.name(), field.type().kind(), null, false, null, false));
+                    (short) (attributes.size() + 1), field.name(), field.type().kind(), null, false, null, false, Collation.DEFAULT));
         }
         return new Listed(
                 oid,
@@ -118,7 +120,7 @@ record Listed(
                     column.type(),
                     column.notNull(),
                     column.generation() == null ? Defaults.sqlOf(column) : sqlOf(column.generation(), table.schema()),
-                    column.isGenerated()));
+                    column.isGenerated(), column.collation()));
         }
         return new Listed(
                 TableOids.of(table),
@@ -158,7 +160,7 @@ record Listed(
                     null,
                     false,
                     null,
-                    false));
+                    false, Collation.DEFAULT));
         }
         String renames = view.getSourcesList().stream()
                 .flatMap(source -> renames(source, catalog))

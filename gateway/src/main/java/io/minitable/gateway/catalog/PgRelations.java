@@ -2,6 +2,7 @@ package io.minitable.gateway.catalog;
 
 import static io.minitable.gateway.statement.Rows.row;
 
+import io.minitable.core.Collation;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.types.value.PgType;
@@ -32,9 +33,9 @@ final class PgRelations {
                                     addClasses(table, PgServer.oidOf(table.owner(), view), rows))),
             table("pg_attribute", """
           attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool,
-          atthasdef bool, attstorage char, attgenerated char, attstattarget int4=-1, attndims int4=0, attcompression char=,
+          atthasdef bool, attstorage char, attgenerated char, attcollation oid, attstattarget int4=-1, attndims int4=0, attcompression char=,
           atthasmissing bool=f, attidentity char=, attisdropped bool=f, attislocal bool=t,
-          attinhcount int4=0, attcollation oid=0, attacl _text, attoptions _text, attfdwoptions _text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addAttributes)),
+          attinhcount int4=0, attacl _text, attoptions _text, attfdwoptions _text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addAttributes)),
             table(
                     "pg_attrdef",
                     "adrelid oid, adnum int2, adbin text, oid oid=0",
@@ -157,7 +158,8 @@ final class PgRelations {
                 column.notNull(),
                 hasDefault,
                 "p",
-                column.isGenerated() ? "s" : "");
+                column.isGenerated() ? "s" : "",
+ column.collation() == Collation.DEFAULT ? 0L : column.collation().oid());
     }
 
     private static void addDefaults(Listed table, List<@Nullable Object[]> rows) {

@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
+import io.minitable.core.Collation;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.TableOids;
@@ -36,6 +37,10 @@ final class PgTypes {
           proretset bool=f, prosecdef bool=f, provolatile char=i, prorettype oid, pronargs int2, pronargdefaults int2=0,
           provariadic oid=0, proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text,
           prosrc text, proacl _text""", PgTypes::functions),
+            table("pg_collation", """
+          oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=c, collisdeterministic bool=t,
+          collencoding int4=-1, collcollate text, collctype text, colllocale text, collicurules text, collversion text""",
+                    view -> Rows.map(List.of(Collation.values()), each -> row(each.oid(), each.sqlName()))),
             table(
                     "pg_language",
                     "oid oid, lanname name, lanowner oid=10, lanispl bool=f, lanpltrusted bool=f, lanacl _text",

@@ -1,8 +1,9 @@
 package io.minitable.sql.bind;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
-import io.minitable.sql.bind.Collations.Collation;
+import io.minitable.sql.bind.Collations.Derived;
 import io.minitable.sql.function.FormerMistakes;
 import io.minitable.sql.function.Letters;
 import io.minitable.sql.function.Scalars;
@@ -225,11 +226,15 @@ final class BindContext implements Typing.Session {
         List<Variable> columns = table.columns().stream()
                 .map(field -> variables.create(field.name(), field.type()))
                 .toList();
-        columns.forEach(column -> collations.passTo(column, Collation.of(column.type())));
+        columns.forEach(column -> collations.passTo(column, Derived.of(column.type())));
         if (table instanceof Table.Stored stored) {
             List<Variable> key =
                     stored.schema().keyColumns().stream().map(columns::get).toList();
             columns.forEach(column -> primaryKeys.put(column, key));
+            Streams.forEachPair(
+                    columns.stream(),
+                    stored.schema().columns().stream(),
+                    (variable, column) -> collations.passTo(variable, Derived.of(column)));
         }
         return new Relation.Scan(table, columns, samplePercent);
     }

@@ -1,5 +1,11 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.Gate;
+import io.minitable.core.Collation;
+import io.minitable.core.ClusterVersion;
+import io.minitable.core.SqlState;
+import java.util.List;
+import java.util.ArrayList;
 import io.minitable.core.ColumnType;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query;
@@ -25,18 +31,36 @@ public final class Binder {
         return bind(query, new BindContext(namespace, parameters));
     }
 
+    /** A query whose rows become a table, and the collation of each of its columns. */
+    public record ToSave(BoundQuery query, List<Collation> collations) {}
+
     /** For {@code CREATE TABLE AS}. Binding it changes no setting. */
-    public static BoundQuery bindToSave(Query query, Namespace namespace, Parameters parameters) {
+    public static ToSave bindToSave(Query query, Namespace namespace, Parameters parameters) {
         BindContext context = new BindContext(namespace, parameters);
         BoundQuery bound = bind(query, context);
+        boolean areKept = Gate.COLLATIONS.isOpenAt(namespace.clusterVersion());
+        List<Collation> collations = new ArrayList<>();
         for (Variable column : bound.relation().columns()) {
-            if (context.collations().isCollated(column)) {
-                throw Errors.unsupported(
-                        "saving column \"" + column.name() + "\" with a collation",
-                        "Add COLLATE \"default\" to it, and repeat its collation in queries.");
+            if (!areKept && context.collations().isCollated(column)) {
+                throw namespace.clusterVersion().refusalOf("a column with a collation", Gate.COLLATIONS.since());
             }
+            collations.add(areKept ? context.collations().of(column).ctype().collation() : Collation.DEFAULT);
         }
-        return bound;
+        return new ToSave(bound, collations);
+    }
+
+    /** The collation that a column is defined with. */
+    public static Collation collationOf(Statement.ColumnDefinition column, ClusterVersion version) {
+        if (column.collation() == null) {
+            return Collation.DEFAULT;
+        }
+        SqlType type = sqlType(column.type());
+        if (Collations.Derived.of(type).equals(Collations.Derived.NONE)) {
+            throw SqlState.DATATYPE_MISMATCH.error("collations are not supported by type " + type);
+        } else if (column.collation() != Collation.DEFAULT && !Gate.COLLATIONS.isOpenAt(version)) {
+            throw version.refusalOf("a column with a collation", Gate.COLLATIONS.since());
+        }
+        return column.collation();
     }
 
     private static BoundQuery bind(Query query, BindContext context) {

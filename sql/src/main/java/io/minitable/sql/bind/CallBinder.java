@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.ArrayFunctions;
@@ -131,6 +132,13 @@ final class CallBinder {
                     arguments.stream()
                             .map(each -> each.type().is(PgType.BPCHAR) ? TextFunctions.withPadding(each) : each)
                             .toList());
+        }
+        if (name.name().equals("convert_from")
+                && arguments.size() == 2
+                && arguments.getLast().type().is(PgType.UNKNOWN)
+                && context.relations().hasMeaningsOf(Gate.COLLATIONS)) {
+            // In PostgreSQL the encoding is a name. No other function takes one and gives text.
+            context.collations().noteLiteralOf(SqlType.NAME);
         }
         Scalar call;
         try {

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.Column;
 import io.minitable.sql.function.regex.Ctype;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Expression.Operator;
@@ -28,44 +29,50 @@ final class Collations {
         WRITTEN
     }
 
-    record Collation(Strength strength, Ctype ctype) {
-        static final Collation NONE = new Collation(Strength.NONE, Ctype.LIBC);
-        static final Collation DEFAULT = new Collation(Strength.DEFAULT, Ctype.LIBC);
+    /** A collation, and how firmly an expression has it. */
+    record Derived(Strength strength, Ctype ctype) {
+        static final Derived NONE = new Derived(Strength.NONE, Ctype.LIBC);
+        static final Derived DEFAULT = new Derived(Strength.DEFAULT, Ctype.LIBC);
 
         /** What a value has if none of its operands has one. */
-        static Collation of(SqlType type) {
+        static Derived of(SqlType type) {
             PgType kind = type.kind().isArray() ? type.kind().element() : type.kind();
             return kind == PgType.NAME
-                    ? new Collation(Strength.INHERITED, Ctype.ASCII)
+                    ? new Derived(Strength.INHERITED, Ctype.ASCII)
                     : Coercions.isString(kind) ? DEFAULT : NONE;
         }
 
-        Collation and(Collation other) {
+        /** What a stored column has. */
+        static Derived of(Column column) {
+            return new Derived(Strength.INHERITED, Ctype.of(column.collation())).inherited();
+        }
+
+        Derived and(Derived other) {
             return strength.compareTo(other.strength) < 0 ? other : this;
         }
 
         /** What a column or a parameter has that holds such a value. */
-        Collation inherited() {
-            return ctype == Ctype.LIBC ? DEFAULT : new Collation(Strength.INHERITED, ctype);
+        Derived inherited() {
+            return ctype == Ctype.LIBC ? DEFAULT : new Derived(Strength.INHERITED, ctype);
         }
     }
 
-    private final Map<Variable, Collation> ofColumns = new HashMap<>();
-    private Collation ofOperands = Collation.NONE;
-    private Collation ofLatest = Collation.NONE;
+    private final Map<Variable, Derived> ofColumns = new HashMap<>();
+    private Derived ofOperands = Derived.NONE;
+    private Derived ofLatest = Derived.NONE;
 
     private boolean sawWritten;
 
     /** Null outside the body of a user's function. */
-    private @Nullable Collation ofParameters;
+    private @Nullable Derived ofParameters;
 
     /** That of the operands which the current expression has bound so far. */
-    Collation ofOperands() {
+    Derived ofOperands() {
         return ofOperands;
     }
 
     /** That of the expression which was bound last. */
-    Collation ofLatest() {
+    Derived ofLatest() {
         return ofLatest;
     }
 
@@ -80,16 +87,16 @@ final class Collations {
         return value;
     }
 
-    private Collation ofResult(SqlType type) {
-        Collation own = Collation.of(type);
-        boolean isCollatable = type.is(PgType.UNKNOWN) || !own.equals(Collation.NONE);
-        return isCollatable && !ofOperands.equals(Collation.NONE) ? ofOperands : own;
+    private Derived ofResult(SqlType type) {
+        Derived own = Derived.of(type);
+        boolean isCollatable = type.is(PgType.UNKNOWN) || !own.equals(Derived.NONE);
+        return isCollatable && !ofOperands.equals(Derived.NONE) ? ofOperands : own;
     }
 
     /** Binds what is no operand of the current expression, such as the keys of a window. */
     <T> T apart(Supplier<T> binding) {
-        Collation outer = ofOperands;
-        ofOperands = Collation.NONE;
+        Derived outer = ofOperands;
+        ofOperands = Derived.NONE;
         try {
             return binding.get();
         } finally {
@@ -99,8 +106,8 @@ final class Collations {
 
     /** Binds the body of a user's function. If that is quoted, its parameters all have the collation of the call. */
     Scalar inFunction(boolean isQuoted, Supplier<Scalar> binding) {
-        Collation outer = ofParameters;
-        ofParameters = isQuoted ? ofOperands.inherited() : Collation.NONE;
+        Derived outer = ofParameters;
+        ofParameters = isQuoted ? ofOperands.inherited() : Derived.NONE;
         try {
             return apart(binding);
         } finally {
@@ -111,7 +118,7 @@ final class Collations {
     /** Says that the current expression is this {@code COLLATE}. */
     void noteWritten(Operator collate) {
         sawWritten |= !collate.name().equals(Operator.COLLATE_DEFAULT);
-        ofOperands = new Collation(
+        ofOperands = new Derived(
                 Strength.WRITTEN,
                 switch (collate.name()) {
                     case Operator.COLLATE_ASCII -> Ctype.ASCII;
@@ -126,21 +133,26 @@ final class Collations {
         return column;
     }
 
-    Collation of(Scalar column) {
+    /** Says that the current call takes a literal without a type as this type, and so with the type's collation. */
+    void noteLiteralOf(SqlType type) {
+        ofOperands = ofOperands.and(Derived.of(type));
+    }
+
+    Derived of(Scalar column) {
         return Trees.variables(column).stream()
-                .map(variable -> ofColumns.getOrDefault(variable, Collation.DEFAULT))
-                .reduce(Collation.DEFAULT, Collation::and);
+                .map(variable -> ofColumns.getOrDefault(variable, Derived.DEFAULT))
+                .reduce(Derived.DEFAULT, Derived::and);
     }
 
     /** Whether the statement has a {@code COLLATE}, and the column has other letters than its type alone gives it. */
     boolean isCollated(Variable column) {
         return sawWritten
                 && of(column).ctype() != Ctype.LIBC
-                && of(column).ctype() != Collation.of(column.type()).ctype();
+                && of(column).ctype() != Derived.of(column.type()).ctype();
     }
 
     /** Says that some of a column's values have this collation. */
-    void passTo(Variable column, Collation collation) {
-        ofColumns.merge(column, collation.inherited(), Collation::and);
+    void passTo(Variable column, Derived collation) {
+        ofColumns.merge(column, collation.inherited(), Derived::and);
     }
 }

@@ -155,7 +155,9 @@ final class ExpressionBinder {
         if (item.value() instanceof Star star) {
             List<Named> columns = expanded(star.table());
             columns.forEach(column -> context.relations().noteRead(column.value()));
-            return columns;
+            return columns.stream()
+                    .map(column -> column.withCollation(collations.of(column.value())))
+                    .toList();
         }
         Scalar value = whole(item.value());
         String name = Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value()));
@@ -166,9 +168,7 @@ final class ExpressionBinder {
     private List<Named> expanded(@Nullable String table) {
         List<Named> columns = scope.expandStar(table);
         context.budget().spend(columns.size());
-        return columns.stream()
-                .map(column -> column.withCollation(collations.of(column.value())))
-                .toList();
+        return columns;
     }
 
     /** A column that is NULL only where an outer join found no row of the table, for {@code count(table.*)}. */

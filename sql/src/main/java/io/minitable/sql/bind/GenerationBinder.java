@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.Generation;
@@ -80,7 +81,12 @@ public final class GenerationBinder {
                                 names.get(i),
                                 SqlType.of(table.schema().keyTypes().get(i)))))
                 .toList();
-        return bind(new BindContext(table, Parameters.NONE), key, column);
+        var context = new BindContext(table, Parameters.NONE);
+        Streams.forEachPair(
+                key.stream(),
+                schema.keyColumns().stream().map(schema.columns()::get),
+                (part, stored) -> context.collations().passTo((Scalar.Variable) part.value(), Collations.Derived.of(stored)));
+        return bind(context, key, column);
     }
 
     private static Scalar bind(BindContext context, List<Named> visible, Column column) {

@@ -1,6 +1,6 @@
 package io.minitable.sql.bind;
 
-import io.minitable.sql.bind.Collations.Collation;
+import io.minitable.sql.bind.Collations.Derived;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -18,20 +18,20 @@ import java.util.stream.IntStream;
  */
 record Output(Relation relation, List<Named> columns) {
     /** A hidden column can be named, but {@code *} leaves it out. */
-    record Named(String name, Scalar value, boolean hidden, Collation collation) {
+    record Named(String name, Scalar value, boolean hidden, Derived collation) {
         Named(String name, Scalar value) {
             this(name, value, false);
         }
 
         Named(String name, Scalar value, boolean hidden) {
-            this(name, value, hidden, Collation.DEFAULT);
+            this(name, value, hidden, Derived.DEFAULT);
         }
 
         Named withValue(Scalar replacement) {
             return new Named(name, replacement, hidden, collation);
         }
 
-        Named withCollation(Collation derived) {
+        Named withCollation(Derived derived) {
             return new Named(name, value, hidden, derived);
         }
     }

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Streams;
 import io.minitable.core.SqlState;
-import io.minitable.sql.bind.Collations.Collation;
+import io.minitable.sql.bind.Collations.Derived;
 import io.minitable.sql.bind.SelectBinder.Ordered;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.syntax.Errors;
@@ -163,7 +163,7 @@ final class QueryBinder {
     private Relation values(Values values, Scope scope) {
         ExpressionBinder expressions = new ExpressionBinder(context, scope.enterEmpty());
         int width = rowWidth(values);
-        List<Collation> collations = new ArrayList<>(Collections.nCopies(width, Collation.DEFAULT));
+        List<Derived> collations = new ArrayList<>(Collections.nCopies(width, Derived.DEFAULT));
         List<List<Scalar>> rows = new ArrayList<>();
         for (List<Expression> written : values.rows()) {
             List<Scalar> row = new ArrayList<>();

@@ -2,6 +2,8 @@ package io.minitable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.core.Gate;
+import io.minitable.core.ClusterVersion;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -148,6 +150,18 @@ final class Relations {
 
     boolean isInStoredText() {
         return inside != null || isInDefault;
+    }
+
+    /** Stored text keeps the meanings that it was made with. A default does not say when that was, and has the earliest. */
+    boolean hasMeaningsOf(Gate change) {
+        return inside != null
+                ? change.isOpenAt(ClusterVersion.stored(inside.getVersion()))
+                : !isInDefault && change.isOpenAt(context.clusterVersion());
+    }
+
+    /** The {@code version} of a view or a function that is made now. */
+    int versionOfNewText() {
+        return Gate.COLLATIONS.isOpenAt(context.clusterVersion()) ? context.clusterVersion().number() : 0;
     }
 
     /** Whether this is the text of a view or a function that is being made. */

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -192,6 +193,10 @@ final class WriteBinder {
                     "there is no unique or exclusion constraint matching the ON CONFLICT specification");
         }
         List<Variable> excluded = proposedRow();
+        Streams.forEachPair(
+                excluded.stream(),
+                columns.stream(),
+                (variable, column) -> context.collations().passTo(variable, Collations.Derived.of(column)));
         List<Named> proposed = table.schema().visibleColumns().stream()
                 .map(excluded::get)
                 .map(variable -> new Named(variable.name(), variable))

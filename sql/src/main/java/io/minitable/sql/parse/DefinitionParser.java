@@ -1,5 +1,6 @@
 package io.minitable.sql.parse;
 
+import io.minitable.core.Collation;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.parse.ExpressionParser.Level;
@@ -295,13 +296,16 @@ final class DefinitionParser {
         boolean notNull = false;
         String defaultSql = null;
         String generatedSql = null;
+        Collation collation = null;
         while (true) {
             skipConstraintName();
-            tokens.refuse("a column with", "unique", "check", "references", "collate");
+            tokens.refuse("a column with", "unique", "check", "references");
             if (tokens.accept("primary", "key")) {
                 declareKey(key, List.of(name));
             } else if (tokens.accept("not", "null")) {
                 notNull = true;
+            } else if (collation == null && tokens.accept("collate")) {
+                collation = queries.expressions().collation();
             } else if (tokens.accept("default")) {
                 defaultSql = tokens.textOf(() -> queries.expressions().above(Level.PATTERN));
             } else if (generatedSql == null && tokens.accept("generated")) {
@@ -309,7 +313,7 @@ final class DefinitionParser {
             } else if (defaultSql != null && generatedSql != null) {
                 throw Errors.syntax("both default and generation expression specified for column \"" + name + "\"");
             } else if (!tokens.accept("null")) {
-                return new ColumnDefinition(name, type, notNull, defaultSql, generatedSql);
+                return new ColumnDefinition(name, type, notNull, defaultSql, generatedSql, collation);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.minitable.sql.parse;
 
+import io.minitable.core.Collation;
 import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
@@ -247,15 +248,26 @@ final class ExpressionParser {
 
     private Expression collate(Expression value) {
         tokens.expect("collate");
-        String collation = tokens.dottedAfter(tokens.label()).getLast();
-        if (ASCII_COLLATIONS.contains(collation)) {
-            return Operator.of(Operator.COLLATE_ASCII, value);
-        } else if (collation.equals("pg_c_utf8")) {
-            return Operator.of(Operator.COLLATE_UNICODE, value);
-        } else if (!DEFAULT_COLLATIONS.contains(collation)) {
-            throw Errors.unsupported("collation \"" + collation + "\"", "Text always sorts by code point.");
+        return Operator.of(
+                switch (collation()) {
+                    case C -> Operator.COLLATE_ASCII;
+                    case PG_C_UTF8 -> Operator.COLLATE_UNICODE;
+                    case DEFAULT -> Operator.COLLATE_DEFAULT;
+                },
+                value);
+    }
+
+    /** The name after {@code COLLATE}. */
+    Collation collation() {
+        String name = tokens.dottedAfter(tokens.label()).getLast();
+        if (ASCII_COLLATIONS.contains(name)) {
+            return Collation.C;
+        } else if (name.equals(Collation.PG_C_UTF8.sqlName())) {
+            return Collation.PG_C_UTF8;
+        } else if (!DEFAULT_COLLATIONS.contains(name)) {
+            throw Errors.unsupported("collation \"" + name + "\"", "Text always sorts by code point.");
         }
-        return Operator.of(Operator.COLLATE_DEFAULT, value);
+        return Collation.DEFAULT;
     }
 
     private static Expression negateIf(boolean negated, Expression condition) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.syntax;
 
+import io.minitable.core.Collation;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,8 @@ public sealed interface Statement
             TypeName type,
             boolean notNull,
             @Nullable String defaultSql,
-            @Nullable String generatedSql) {}
+            @Nullable String generatedSql,
+ @Nullable Collation collation) {}
 
     /** The key is empty if none was declared, in a column or for the table. */
     record CreateTable(

@@ -3,6 +3,10 @@ package io.minitable.sql.bind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.Predicate;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.rewrite.Trees;
+import org.junit.jupiter.api.Test;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
@@ -57,6 +61,16 @@ class ReleasedViewsTest {
 
         assertThatThrownBy(() -> names.bind(sql)).isInstanceOf(MinitableException.class);
         assertThat(names.bind("table old").relation().columns()).hasSize(1);
+    }
+
+    @Test
+    void aStoredViewDecodesUnderTheCollationThatItWasMadeWith() {
+        String query = "select lower(convert_from(b, 'UTF8')) from unnest(array['a'::bytea]) b";
+        var names = new OneView(query, ZoneOffset.UTC, Instant.EPOCH);
+        Predicate<Scalar> isOfC = part -> part instanceof Scalar.Call call && call.name().equals("ascii lower");
+
+        assertThat(Trees.containsScalar(names.bind(query).relation(), isOfC)).isTrue();
+        assertThat(Trees.containsScalar(names.bind("table old").relation(), isOfC)).isFalse();
     }
 
     @ParameterizedTest

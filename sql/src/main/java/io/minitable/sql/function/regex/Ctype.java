@@ -1,5 +1,6 @@
 package io.minitable.sql.function.regex;
 
+import io.minitable.core.Collation;
 import com.google.common.base.Ascii;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +26,18 @@ public enum Ctype {
     private static final int NEXT_LINE = 0x85;
 
     private final Map<NamedClass, String> members = new ConcurrentHashMap<>();
+
+    public static Ctype of(Collation collation) {
+        return switch (collation) {
+            case DEFAULT -> LIBC;
+            case C -> ASCII;
+            case PG_C_UTF8 -> UNICODE;
+        };
+    }
+
+    public Collation collation() {
+        return Stream.of(Collation.values()).filter(each -> of(each) == this).findFirst().orElseThrow();
+    }
 
     /** Starts a pattern that is to be read so. No valid pattern starts with it. */
     public String mark() {
