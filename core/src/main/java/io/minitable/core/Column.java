@@ -24,7 +24,8 @@ public record Column(
         Collation collation) {
 
     /** Its values are random, so that rows spread over the tablets, and a sample has its share of rows that are equal. */
-    public static final Column ROW_ID = new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null, Collation.DEFAULT);
+    public static final Column ROW_ID =
+            new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null, Collation.DEFAULT);
 
     public Column {
         defaultValue = defaultValue == null ? null : type.coerce(defaultValue);
@@ -85,7 +86,7 @@ public record Column(
                 true,
                 false,
                 generation,
- collation);
+                collation);
     }
 
     /** The value as this column stores it, or an error if the column does not take it. */

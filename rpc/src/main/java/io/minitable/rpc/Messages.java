@@ -1,9 +1,9 @@
 package io.minitable.rpc;
 
-import io.minitable.core.Collation;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Cells;
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.Collation;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;

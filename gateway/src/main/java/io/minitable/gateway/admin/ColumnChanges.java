@@ -33,8 +33,10 @@ final class ColumnChanges {
 
     /** A column of a new table. */
     Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
-        Column column =
-                new Column(definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null).withCollation(Binder.collationOf(definition, context.namespace().clusterVersion()));
+        Column column = new Column(
+                        definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null)
+                .withCollation(
+                        Binder.collationOf(definition, context.namespace().clusterVersion()));
         if (definition.generatedSql() != null) {
             return column.generatedAs(new Generation(
                     definition.generatedSql(),
@@ -46,9 +48,7 @@ final class ColumnChanges {
             return column;
         }
         Column written = withDefault(column, sql);
-        return WrittenDefault.isConstant(column, sql)
-                ? column.withDefaultValue(defaultNow(written))
-                : written;
+        return WrittenDefault.isConstant(column, sql) ? column.withDefaultValue(defaultNow(written)) : written;
     }
 
     /** A loader that runs in buffered blocks picks its types itself. Elsewhere the refusal of {@code json} leaves the choice to the user. */

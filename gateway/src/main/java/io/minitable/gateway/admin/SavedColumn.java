@@ -1,7 +1,7 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.core.Collation;
 import com.google.common.base.CharMatcher;
+import io.minitable.core.Collation;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Numerics;

@@ -1,8 +1,8 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.core.Collation;
 import com.google.common.collect.Iterables;
 import io.minitable.control.ControlClient;
+import io.minitable.core.Collation;
 import io.minitable.core.Column;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
@@ -44,7 +44,8 @@ final class SavedQuery {
 
     static Plan plan(Statement.CreateTableAs create, Parameters parameters, StatementContext context) {
         Binder.ToSave bound = Binder.bindToSave(create.query(), context.namespace(), parameters);
-        return new Plan(bound.query().parameterTypes(), null, () -> Result.done(new SavedQuery(context, create, bound).run()));
+        return new Plan(
+                bound.query().parameterTypes(), null, () -> Result.done(new SavedQuery(context, create, bound).run()));
     }
 
     private String run() {
@@ -122,7 +123,10 @@ final class SavedQuery {
         }
         List<SavedColumn> columns = new ArrayList<>();
         for (Table.Field field : fields) {
-            columns.add(new SavedColumn(Iterables.get(create.columns(), columns.size(), field.name()), field, collations.get(columns.size())));
+            columns.add(new SavedColumn(
+                    Iterables.get(create.columns(), columns.size(), field.name()),
+                    field,
+                    collations.get(columns.size())));
         }
         return columns;
     }

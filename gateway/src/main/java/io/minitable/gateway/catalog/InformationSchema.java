@@ -138,7 +138,9 @@ final class InformationSchema {
                 yesOrNo(table.isStored()),
                 column.isGenerated() ? "ALWAYS" : "NEVER",
                 column.isGenerated() ? column.defaultSql() : null,
- column.collation() == Collation.DEFAULT ? null : column.collation().sqlName());
+                column.collation() == Collation.DEFAULT
+                        ? null
+                        : column.collation().sqlName());
     }
 
     private static @Nullable Integer octetLength(Listed.Attribute column) {

@@ -1,8 +1,8 @@
 package io.minitable.gateway.catalog;
 
-import io.minitable.core.Collation;
 import com.google.common.collect.Streams;
 import io.minitable.control.state.Ownership;
+import io.minitable.core.Collation;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
@@ -62,7 +62,7 @@ record Listed(
             boolean notNull,
             @Nullable String defaultSql,
             boolean isGenerated,
- Collation collation) {
+            Collation collation) {
         int modifier() {
             return stored == null ? -1 : PgType.modifier(stored);
         }
@@ -86,7 +86,14 @@ record Listed(
         List<Attribute> attributes = new ArrayList<>();
         for (Table.Field field : table.columns()) {
             attributes.add(new Attribute(
-                    (short) (attributes.size() + 1), field.name(), field.type().kind(), null, false, null, false, Collation.DEFAULT));
+                    (short) (attributes.size() + 1),
+                    field.name(),
+                    field.type().kind(),
+                    null,
+                    false,
+                    null,
+                    false,
+                    Collation.DEFAULT));
         }
         return new Listed(
                 oid,
@@ -120,7 +127,8 @@ record Listed(
                     column.type(),
                     column.notNull(),
                     column.generation() == null ? Defaults.sqlOf(column) : sqlOf(column.generation(), table.schema()),
-                    column.isGenerated(), column.collation()));
+                    column.isGenerated(),
+                    column.collation()));
         }
         return new Listed(
                 TableOids.of(table),
@@ -160,7 +168,8 @@ record Listed(
                     null,
                     false,
                     null,
-                    false, Collation.DEFAULT));
+                    false,
+                    Collation.DEFAULT));
         }
         String renames = view.getSourcesList().stream()
                 .flatMap(source -> renames(source, catalog))

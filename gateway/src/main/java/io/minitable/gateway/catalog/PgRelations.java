@@ -159,7 +159,9 @@ final class PgRelations {
                 hasDefault,
                 "p",
                 column.isGenerated() ? "s" : "",
- column.collation() == Collation.DEFAULT ? 0L : column.collation().oid());
+                column.collation() == Collation.DEFAULT
+                        ? 0L
+                        : column.collation().oid());
     }
 
     private static void addDefaults(Listed table, List<@Nullable Object[]> rows) {

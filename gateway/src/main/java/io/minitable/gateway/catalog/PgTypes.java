@@ -37,7 +37,9 @@ final class PgTypes {
           proretset bool=f, prosecdef bool=f, provolatile char=i, prorettype oid, pronargs int2, pronargdefaults int2=0,
           provariadic oid=0, proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text,
           prosrc text, proacl _text""", PgTypes::functions),
-            table("pg_collation", """
+            table(
+                    "pg_collation",
+                    """
           oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=c, collisdeterministic bool=t,
           collencoding int4=-1, collcollate text, collctype text, colllocale text, collicurules text, collversion text""",
                     view -> Rows.map(List.of(Collation.values()), each -> row(each.oid(), each.sqlName()))),

@@ -1,13 +1,10 @@
 package io.minitable.sql.bind;
 
-import io.minitable.core.Gate;
-import io.minitable.core.Collation;
 import io.minitable.core.ClusterVersion;
-import io.minitable.core.SqlState;
-import java.util.List;
-import java.util.ArrayList;
+import io.minitable.core.Collation;
 import io.minitable.core.ColumnType;
-import io.minitable.sql.syntax.Errors;
+import io.minitable.core.Gate;
+import io.minitable.core.SqlState;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.TypeName;
@@ -15,6 +12,8 @@ import io.minitable.sql.syntax.TypeNames;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The entry to the binder. */
 public final class Binder {

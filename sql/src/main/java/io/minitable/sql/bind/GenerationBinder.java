@@ -85,7 +85,8 @@ public final class GenerationBinder {
         Streams.forEachPair(
                 key.stream(),
                 schema.keyColumns().stream().map(schema.columns()::get),
-                (part, stored) -> context.collations().passTo((Scalar.Variable) part.value(), Collations.Derived.of(stored)));
+                (part, stored) ->
+                        context.collations().passTo((Scalar.Variable) part.value(), Collations.Derived.of(stored)));
         return bind(context, key, column);
     }
 

@@ -2,12 +2,12 @@ package io.minitable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.core.Gate;
-import io.minitable.core.ClusterVersion;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
+import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Sampling;
@@ -161,7 +161,9 @@ final class Relations {
 
     /** The {@code version} of a view or a function that is made now. */
     int versionOfNewText() {
-        return Gate.COLLATIONS.isOpenAt(context.clusterVersion()) ? context.clusterVersion().number() : 0;
+        return Gate.COLLATIONS.isOpenAt(context.clusterVersion())
+                ? context.clusterVersion().number()
+                : 0;
     }
 
     /** Whether this is the text of a view or a function that is being made. */

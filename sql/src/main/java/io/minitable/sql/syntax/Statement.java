@@ -81,7 +81,7 @@ public sealed interface Statement
             boolean notNull,
             @Nullable String defaultSql,
             @Nullable String generatedSql,
- @Nullable Collation collation) {}
+            @Nullable Collation collation) {}
 
     /** The key is empty if none was declared, in a column or for the table. */
     record CreateTable(

@@ -3,21 +3,21 @@ package io.minitable.sql.bind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.function.Predicate;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.rewrite.Trees;
-import org.junit.jupiter.api.Test;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,10 +67,12 @@ class ReleasedViewsTest {
     void aStoredViewDecodesUnderTheCollationThatItWasMadeWith() {
         String query = "select lower(convert_from(b, 'UTF8')) from unnest(array['a'::bytea]) b";
         var names = new OneView(query, ZoneOffset.UTC, Instant.EPOCH);
-        Predicate<Scalar> isOfC = part -> part instanceof Scalar.Call call && call.name().equals("ascii lower");
+        Predicate<Scalar> isOfC =
+                part -> part instanceof Scalar.Call call && call.name().equals("ascii lower");
 
         assertThat(Trees.containsScalar(names.bind(query).relation(), isOfC)).isTrue();
-        assertThat(Trees.containsScalar(names.bind("table old").relation(), isOfC)).isFalse();
+        assertThat(Trees.containsScalar(names.bind("table old").relation(), isOfC))
+                .isFalse();
     }
 
     @ParameterizedTest

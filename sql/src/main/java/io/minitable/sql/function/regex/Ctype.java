@@ -1,7 +1,7 @@
 package io.minitable.sql.function.regex;
 
-import io.minitable.core.Collation;
 import com.google.common.base.Ascii;
+import io.minitable.core.Collation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,10 @@ public enum Ctype {
     }
 
     public Collation collation() {
-        return Stream.of(Collation.values()).filter(each -> of(each) == this).findFirst().orElseThrow();
+        return Stream.of(Collation.values())
+                .filter(each -> of(each) == this)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Starts a pattern that is to be read so. No valid pattern starts with it. */
