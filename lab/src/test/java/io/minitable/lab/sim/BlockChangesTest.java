@@ -205,14 +205,15 @@ class BlockChangesTest {
     }
 
     @Test
-    void aDecisionThatComesAfterAPartHasGivenUpIsRefused() {
-        var _ = commitUntil(Step.DECIDE);
+    void aDecisionThatComesAfterAPartHasGivenUpIsRefusedAndTheRowsAreStagedAgain() {
+        CompletableFuture<Long> commit = commitUntil(Step.DECIDE);
         scene.runSeconds(2);
-        gateway.crash();
+        assertThat(values("ledger")).containsOnly(1L);
 
         scene.network.release();
 
-        assertThat(assertAllOrNone()).isFalse();
+        assertThat(scene.world.await(commit)).isPositive();
+        assertThat(assertAllOrNone()).isTrue();
     }
 
     @Test
