@@ -61,3 +61,8 @@ of reads, the trial, the first decision standing, keeping an outcome until all a
 
 On real processes, one loader reloaded 1,000 rows and updated a log table for 200 s, while a controller, a gateway or a tablet server was killed or paused 20 times. All 83 commits succeeded. None of 4,506 exact and sampled
 queries of both tables saw a mixture, and no hidden table was left.
+
+## Cost
+
+Times were not measured. A reload's rows are staged and drained, where 0.5 wrote each twice. Reads of the table now wait from the decision until its rows are in place, which grows with the reload. In 0.5 they did not wait.
+Filling the hidden table with ordinary writes, and reading every `_commit_ts` as at least the commit's, would end that wait. It would have to be done alike in tablets, samples, conditions and backups, and was not tried.
