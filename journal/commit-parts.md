@@ -16,7 +16,7 @@ The figures are from the state machine alone, on two cores of their own, with a 
 | **The keys, sorted and packed in leaves of 64** | 19 bytes a key if they come in order, and 26 if not. No false hits, and no salt. |
 
 I had expected hashes to be far smaller. In a hash table they would take 11 to 21 bytes, so they win only for long keys. With the keys in memory, and four bytes for each that give its row's size,
-a drain's entry names only commits. Every replica works out the same keys, and the loader that serves ordinary writes fetches their rows.
+a drain's entry names only commits. Every replica works out the same keys, and fetches their rows by point reads.
 
 Since a key has one lock, it has at most one staged row. So staged rows are keyed like other rows, in a fourth stratum, and need no commit id in their key. Splits, snapshots, ingested files and erasing needed only one more span.
 
@@ -45,6 +45,11 @@ Two entries walk a part's keys in one go. Splitting a part of a million keys in 
 | **The leader lets the rate wait while there are over 300,000 locked keys** | No new state. A rate can wait for as long as such loads overlap on one tablet. |
 
 Which keys are sampled is not stored, but follows from the tablet's capture, so a restarted replica cannot disagree.
+
+## Reading a drain's rows
+
+At first a drain held its rows as a write does: the loop made a record and a future for each, and later decoded it. That machinery keeps rows up to date while they wait, which locked rows do not need.
+The loader's threads now read and decode them, and the loop only stamps and stores them. A small drain now always wakes a thread. Neither the gain nor that cost has been measured.
 
 ## Outcomes
 
