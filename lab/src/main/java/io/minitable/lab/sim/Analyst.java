@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import io.minitable.core.Rate;
+import io.minitable.core.Sampling;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
@@ -65,6 +67,29 @@ final class Analyst {
                 }));
     }
 
+    /** Reads the 100% samples of these tables at one watermark, as a query that joins them would. */
+    void actOnAll(List<Catalog.Table> tables) {
+        List<Long> ids = tables.stream().map(Catalog.Table::id).toList();
+        var whole = new Sample(Sampling.ROWS, Rate.WHOLE);
+        var _ = reader().read(ids, TIMEOUT).thenAccept(reading -> {
+            List<Catalog.Table> ready = ids.stream()
+                    .flatMap(id -> reading.catalog().table(id).stream())
+                    .filter(table -> readySamples(table, reading).contains(whole))
+                    .toList();
+            ready.stream().mapToLong(table -> reading.watermark(table.id())).min().ifPresent(at -> {
+                for (Catalog.Table table : ready) {
+                    history.sums().noteUse(at, table.id());
+                    var _ = read(table, whole, at);
+                }
+            });
+        });
+    }
+
+    private WatermarkReader reader() {
+        reader.keySet().retainAll(List.of(gateway.agent()));
+        return reader.computeIfAbsent(gateway.agent(), agent -> new WatermarkReader(gateway.process(), agent));
+    }
+
     static List<Sample> readySamples(Catalog.Table table, WatermarkReading reading) {
         return table.samples().stream()
                 .filter(sample -> reading.isReady(table.id(), sample))
@@ -74,9 +99,7 @@ final class Analyst {
     /** Asks the keeper, and records the answer if some sample is ready. */
     CompletableFuture<WatermarkReading> readWatermark(long tableId) {
         long invokedNanos = history.nowNanos();
-        reader.keySet().retainAll(List.of(gateway.agent()));
-        return reader.computeIfAbsent(gateway.agent(), agent -> new WatermarkReader(gateway.process(), agent))
-                .read(List.of(tableId), TIMEOUT)
+        return reader().read(List.of(tableId), TIMEOUT)
                 .thenApply(reading -> {
                     if (reading.catalog()
                             .table(tableId)

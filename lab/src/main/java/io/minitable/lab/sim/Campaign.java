@@ -1,5 +1,6 @@
 package io.minitable.lab.sim;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,7 +19,10 @@ import java.util.stream.IntStream;
  */
 public record Campaign(NavigableMap<Long, Throwable> failures, Map<String, Double> counts) {
     /** Runs the seeds from {@code first} on. Each has one thread to itself, so their number changes no result. */
-    public static Campaign run(long first, long seeds, int threads) {
+    public static Campaign run(long first, long seeds, int threads) { return run(first, seeds, threads, (_, _) -> {}); }
+
+/** The same, but it also tells of each failure at once. */
+static Campaign run(long first, long seeds, int threads, BiConsumer<Long, Throwable> onFailure) {
         Campaign campaign = new Campaign(new TreeMap<>(), new TreeMap<>());
         AtomicLong next = new AtomicLong(first);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -28,7 +32,7 @@ public record Campaign(NavigableMap<Long, Throwable> failures, Map<String, Doubl
                                 for (long seed = next.getAndIncrement();
                                         seed - first < seeds;
                                         seed = next.getAndIncrement()) {
-                                    campaign.run(seed);
+                                    campaign.run(seed, onFailure);
                                 }
                             },
                             pool))
@@ -38,12 +42,13 @@ public record Campaign(NavigableMap<Long, Throwable> failures, Map<String, Doubl
         return campaign;
     }
 
-    private void run(long seed) {
+    private void run(long seed, BiConsumer<Long, Throwable> onFailure) {
         try {
             add(Simulation.run(seed, _ -> {}));
         } catch (AssertionError | RuntimeException failure) {
             synchronized (this) {
                 failures.put(seed, failure);
+onFailure.accept(seed, failure);
             }
         }
     }

@@ -183,7 +183,8 @@ final class Faults {
         return how + " the zone of " + node.name();
     }
 
-    private void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
+    /** Does nothing if the cluster could not survive it just now. */
+void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
         if (nodes.stream().noneMatch(node -> bereaved.contains(node.role())) || recover()) {
             nodes.forEach(how);
             nodes.forEach(node -> restarting.add(node.role()));

@@ -26,18 +26,21 @@ final class Operator {
     private static final List<List<String>> SAMPLINGS =
             List.of(List.of(), List.of("run"), List.of("run"), List.of("residue"), List.of("residue", "run"));
     private static final int MAX_TABLETS = 9;
+private static final int BANK_TABLETS = 4;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final ControlClient control;
     private final GivenUpCommands givenUp;
     private final boolean hasSites;
+private final boolean hasBank;
     private final List<CompletableFuture<?>> commands = new ArrayList<>();
     private final Set<String> drained = new TreeSet<>();
     private List<TabletListing> tablets = List.of();
 
-    /** With {@code hasSites}, the table has the {@link Workload#SITE_COLUMNS}. */
-    Operator(SimulatedCluster cluster, boolean hasSites) {
+    /** With {@code hasSites}, the table has the {@link Workload#SITE_COLUMNS}. With {@code hasBank}, half the commands are for the accounts. */
+    Operator(SimulatedCluster cluster, boolean hasSites, boolean hasBank) {
+this.hasBank = hasBank;
         this.hasSites = hasSites;
         this.cluster = cluster;
         this.random = cluster.world().random();
@@ -54,28 +57,35 @@ final class Operator {
         var _ = control.listTablets().thenAccept(listed -> tablets = listed);
         Key key = Key.of(random.nextLong(1, Workload.KEYS));
         Rate rate = Rate.parse(RATES.get(random.nextInt(RATES.size())));
-        String[] by = (hasSites ? Faults.any(SAMPLINGS, random) : List.<String>of()).toArray(String[]::new);
-        String sample = rate + " " + List.of(by);
+        String table = hasBank && random.nextBoolean() ? Bank.ACCOUNTS : TABLE;
+String[] by = (hasSites && table.equals(TABLE) ? Faults.any(SAMPLINGS, random) : List.<String>of()).toArray(String[]::new);
+        String sample = rate + " " + List.of(by) + " of " + table;
         return switch (random.nextInt(20)) {
             case 0, 1, 2 ->
-                tablets.size() >= MAX_TABLETS
-                        ? merge(key, false)
-                        : give("split at " + key, control.splitTablet(TABLE, key));
+                tablets.size() >= MAX_TABLETS + (hasBank ? BANK_TABLETS : 0)
+                        ? merge(table, key, false)
+                        : give("split " + table + " at " + key, control.splitTablet(table, key));
             case 3, 4, 5 -> move();
-            case 6 -> whileCommitsStall(() -> give("create sample " + sample, control.createSample(TABLE, rate, by)));
-            case 7, 8 -> give("create sample " + sample, control.createSample(TABLE, rate, by));
-            case 9 -> give("drop sample " + sample, control.dropSample(TABLE, rate, by));
-            case 10 -> give("split shard at " + key, cluster.samples().splitShard(TABLE, key));
+            case 6 -> whileCommitsStall(() -> give("create sample " + sample, control.createSample(table, rate, by)));
+            case 7, 8 -> give("create sample " + sample, control.createSample(table, rate, by));
+            case 9 -> give("drop sample " + sample, control.dropSample(table, rate, by));
+            case 10 -> give("split shard at " + key, cluster.samples().splitShard(table, key));
             case 11 ->
                 drain(Faults.any(cluster.nodes(random.nextBoolean() ? NodeRole.TABLET : NodeRole.SAMPLE), random)
                         .name());
-            case 12 -> give("audit", cluster.samples().audit(TABLE));
-            case 13, 14 -> merge(key, false);
-            case 15 -> mergeWhileSegmentsAreLost(key);
-            case 16 -> merge(key, true);
+            case 12 -> give("audit", cluster.samples().audit(table));
+            case 13, 14 -> merge(table, key, false);
+            case 15 -> mergeWhileSegmentsAreLost(table, key);
+            case 16 -> merge(table, key, true);
             case 17, 18 -> givenUp.give();
             default -> changeScratchTable(rate);
         };
+    }
+
+    CompletableFuture<?> split(String table, Key key) {
+        CompletableFuture<?> split = control.splitTablet(table, key);
+        var _ = give("split", split);
+        return split;
     }
 
     /** Stops repeating the commands that have not ended. */
@@ -93,14 +103,14 @@ final class Operator {
         }
     }
 
-    private String merge(Key key, boolean ofShards) {
+    private String merge(String name, Key key, boolean ofShards) {
         return cluster.operator()
                 .agent()
                 .catalog()
-                .table(TABLE)
+                .table(name)
                 .map(table -> ofShards
                         ? give("merge shard at " + key, cluster.samples().mergeShard(table, key))
-                        : give("merge at " + key, control.mergeTablet(table.id(), key)))
+                        : give("merge " + name + " at " + key, control.mergeTablet(table.id(), key)))
                 .orElse("look for the table");
     }
 
@@ -128,13 +138,13 @@ final class Operator {
     }
 
     /** Samples then need changes from before the merge, which only the merged tablet can still give. */
-    private String mergeWhileSegmentsAreLost(Key key) {
+    private String mergeWhileSegmentsAreLost(String table, Key key) {
         World world = cluster.world();
         world.network()
                 .hold(packet -> packet.method().equals(ForwardMethods.DELIVER)
                         || packet.method().equals(ForwardMethods.CATCH_UP));
         world.runFor(Duration.ofMillis(300));
-        String given = merge(key, false) + " while segments are lost";
+        String given = merge(table, key, false) + " while segments are lost";
         world.runFor(Duration.ofMillis(700));
         world.network().loseHeld();
         return given;

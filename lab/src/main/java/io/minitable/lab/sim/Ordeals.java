@@ -52,7 +52,7 @@ final class Ordeals {
 
     /** Cuts one node's links to all the nodes of a role, inwards, outwards or both ways. */
     void outlastCut() {
-        rest();
+        workload.rest();
         String name = Faults.any(cluster.nodes(), random).name();
         NodeRole role = Faults.any(cluster.nodes(), random).role();
         String way = Faults.any(List.of("from", "to", "from and to"), random);
@@ -76,7 +76,7 @@ final class Ordeals {
             controller.revive();
             cluster.awaitHealthy();
         }
-        rest();
+        workload.rest();
         cluster.await("the replicas to be in three zones", this::isSpread);
         List<SimulatedNode> zone = cluster.zoneOf("t3");
         boolean runsOn = random.nextBoolean();
@@ -96,7 +96,7 @@ final class Ordeals {
     }
 
     void outlastBadHardware() {
-        rest();
+        workload.rest();
         switch (random.nextInt(3)) {
             case 0 -> outlastHungDisk();
             case 1 -> outlastSlowSyncs();
@@ -104,10 +104,7 @@ final class Ordeals {
         }
     }
 
-    private void rest() {
-        workload.stop();
-        cluster.catalog().tables().forEach(table -> workload.awaitFresh(table.name()));
-    }
+    
 
     private void outlastHungDisk() {
         List<SimulatedNode> nodes = votersOfOneRole();

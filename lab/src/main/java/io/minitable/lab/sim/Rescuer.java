@@ -289,7 +289,7 @@ final class Rescuer {
         }
     }
 
-    /** Only the scratch table is ever dropped, perhaps before anyone could notice what it had lost. */
+    /** Only the scratch table and the reserves are ever dropped, perhaps before anyone could notice what they had lost. */
     void accountForTables() {
         Catalog now = cluster.catalog();
         List<Long> kept = keptData().stream().map(KeptData::getTableId).toList();
@@ -297,7 +297,7 @@ final class Rescuer {
             if (now.table(table.id()).isPresent()) {
                 continue;
             }
-            if (!table.name().equals(Operator.SCRATCH_TABLE) && !kept.contains(table.id())) {
+            if (!table.name().equals(Operator.SCRATCH_TABLE) && !Bank.mayDrop(table) && !kept.contains(table.id())) {
                 throw new AssertionError("the table " + table.name() + " has vanished without a report");
             }
             undone.ifPresent(interval -> excuses.addUnwitnessed(table.id(), KeyRange.ALL, interval));

@@ -72,16 +72,15 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private int campaign() {
-        Campaign campaign = Campaign.run(firstSeed, seeds, threads);
+        Campaign campaign = Campaign.run(firstSeed, seeds, threads, (seed, failure) -> System.out.printf(
+                        "seed %d failed: %s%n",
+                        seed, failure.toString().lines().findFirst().orElseThrow()));
         campaign.counts().forEach((name, count) -> {
             if (counts || name.startsWith("simulation.")) {
                 System.out.printf("%,16.0f  %s%n", count, name);
             }
         });
-        campaign.failures()
-                .forEach((seed, failure) -> System.out.printf(
-                        "seed %d failed: %s%n",
-                        seed, failure.toString().lines().findFirst().orElseThrow()));
+        
         System.out.printf(
                 "%,d of %,d seeds passed.%s%n",
                 seeds - campaign.failures().size(),
@@ -96,7 +95,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     "Seed %d passed, after %,d events.%n",
                     seed, Simulation.run(seed, System.out::println).events());
             return 0;
-        } catch (AssertionError failure) {
+        } catch (AssertionError | RuntimeException failure) {
             System.out.print(Throwables.getStackTraceAsString(failure));
             return 1;
         }

@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import java.util.ArrayList;
+import io.minitable.protocol.NodeRole;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.minitable.core.DurableFiles;
@@ -34,8 +36,10 @@ public final class Simulation {
     private final SimulatedCluster cluster;
     private final Workload workload;
     private final Operator operator;
-    private final Duration loadInterval;
-    private final Map<String, Double> outcomes = new TreeMap<>();
+    private final CommitInstants instants;
+private final boolean hasCommits;
+private final Duration loadInterval;
+    
     private Faults faults;
 
     /**
@@ -47,11 +51,15 @@ public final class Simulation {
     public record Summary(
             long events, Duration virtualTime, long writes, long sampleReads, Map<String, Double> counts) {}
 
-    private Simulation(long seed, Consumer<String> trace) {
+    private Simulation(long seed, boolean hasCommits, Consumer<String> trace) {
+this.hasCommits = hasCommits;
         this.world = new World(seed);
         this.random = world.random();
         this.trace = trace;
         Map<String, String> settings = settings(random);
+        if (hasCommits) {
+            settings.put("tablet.drain_bytes", Faults.any(List.of("64", "2kb", "1mb", "1mb"), random));
+        }
         note("settings " + settings);
         if (random.nextInt(4) > 0) {
             world.network().allowRelays();
@@ -64,15 +72,19 @@ public final class Simulation {
         cluster.awaitHealthy();
         this.workload = new Workload(cluster);
         this.faults = new Faults(cluster);
-        this.operator = new Operator(cluster, hasSites(seed));
+        boolean hasBank = hasCommits && random.nextInt(3) > 0;
+        this.operator = new Operator(cluster, hasSites(seed), hasBank);
+        this.instants = new CommitInstants(cluster, workload, operator);
+        if (hasCommits && random.nextBoolean()) {
+            workload.followTheCluster();
+        }
         workload.createTable(Operator.TABLE, random.nextInt(1, 4), random.nextInt(1, 3), "30%");
         if (hasSites(seed)) {
             workload.addSiteColumns(Operator.TABLE);
             var _ = world.await(cluster.control().createSample(Operator.TABLE, Rate.parse("30%"), "run"));
         }
-        if (hasCommits(seed)) {
-            workload.addCommits();
-        }
+        if (hasCommits) { workload.addCommits(); }
+if (hasBank) { workload.addBank(); }
         this.loadInterval = Duration.ofMillis(random.nextInt(10, 60));
     }
 
@@ -80,11 +92,10 @@ public final class Simulation {
         return Math.floorMod(seed, 4) == 3;
     }
 
-    /** The first seeds have single writes alone. From this one on, the load has commits and snapshots too. */
-    public static final long FIRST_SEED_WITH_COMMITS = 1_000_000;
+    /** One seed in seven has single writes alone, which no lock slows down. */
 
     static boolean hasCommits(long seed) {
-        return seed >= FIRST_SEED_WITH_COMMITS;
+        return Math.floorMod(seed, 7) != 6;
     }
 
     /** In one seed of three, the table also has samples by site. */
@@ -99,7 +110,12 @@ public final class Simulation {
 
     /** Runs a seed, telling {@code trace} of each step. Throws an {@link AssertionError} if the system breaks a promise. */
     public static Summary run(long seed, Consumer<String> trace) {
-        Simulation simulation = new Simulation(seed, trace);
+        return run(seed, hasCommits(seed), trace);
+    }
+
+    /** Without commits, a seed does something else than with them. */
+    static Summary run(long seed, boolean hasCommits, Consumer<String> trace) {
+        Simulation simulation = new Simulation(seed, hasCommits, trace);
         if (hasDisasters(seed)) {
             simulation.runDisasters();
         } else {
@@ -109,9 +125,7 @@ public final class Simulation {
     }
 
     /** Why the seed fails, if it does. */
-    public static Optional<Throwable> failure(long seed) {
-        try {
-            var _ = run(seed, _ -> {});
+    public static Optional<Throwable> failure(long seed, boolean hasCommits) { try { var _ = run(seed, hasCommits, _ -> {});
             return Optional.empty();
         } catch (AssertionError | RuntimeException failure) {
             return Optional.of(failure);
@@ -142,8 +156,8 @@ public final class Simulation {
         }
         ordeals.outlastBadHardware();
         settle();
-        workload.finish();
-        operator.givenUp().check();
+        finish();
+operator.givenUp().check();
         if (!cluster.lostWrites().isEmpty()) {
             throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
         }
@@ -178,7 +192,29 @@ public final class Simulation {
             workload.startOver();
             faults = new Faults(cluster);
         }
+        finish();
+    }
+
+    private void finish() {
         workload.finish();
+        if (hasCommits && !cluster.holdsWithin(Duration.ofMinutes(1), () -> leftOfCommits().isEmpty())) {
+            throw new AssertionError("commits have left something behind: " + leftOfCommits());
+        }
+    }
+
+    private List<String> leftOfCommits() {
+        List<String> left = new ArrayList<>();
+        for (SimulatedNode node : cluster.nodes(NodeRole.TABLET)) {
+            for (String what : List.of("parts", "locked.keys", "untold.outcomes")) {
+                if (node.process().meters().get("minitable.tablet.commit." + what).gauge().value() > 0) {
+                    left.add(what + " on " + node.name());
+                }
+            }
+        }
+        if (cluster.catalog().state().getCommitsCount() > 0) {
+            left.add("outcomes in the catalog");
+        }
+        return left;
     }
 
     /** Says whether the cluster has become whole again. */
@@ -201,13 +237,17 @@ public final class Simulation {
         rescuer.requireNoFalseLoss();
         String outcome = !whole ? "refused" : rescuer.excuses().coversAnyKey() ? "reported" : "right";
         note(kind + " ends " + outcome);
-        outcomes.merge("simulation.disasters " + kind + " " + outcome, 1.0, Double::sum);
+        workload.history().count("disasters " + kind + " " + outcome);
         return whole;
     }
 
     void steps(int count) {
         for (int step = 0; step < count; step++) {
-            int choice = random.nextInt(10);
+            int choice = random.nextInt(hasCommits ? 13 : 10);
+            if (choice >= 10) {
+                take(choice == 10 ? workload.changeReserves() : instants.strike(faults));
+                continue;
+            }
             if (choice < 2) {
                 cluster.heal();
             }
@@ -259,7 +299,7 @@ public final class Simulation {
                 throw new AssertionError("the samples repaired themselves, though nothing had harmed them: " + alarm);
             }
         }
-        counts.putAll(outcomes);
+        counts.putAll(workload.history().counts());
         return new Summary(
                 world.eventsScheduled(),
                 Duration.ofNanos(world.nowNanos()),

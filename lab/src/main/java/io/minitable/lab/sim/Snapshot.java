@@ -43,7 +43,10 @@ import java.util.random.RandomGenerator;
 final class Snapshot {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    private final VirtualProcess process;
+    private static final Duration SCAN_PAUSE = Duration.ofMillis(30);
+private static final int SCAN_TRIES = 4;
+
+private final VirtualProcess process;
     private final History history;
     private final RandomGenerator random;
     private final long pinId;
@@ -59,7 +62,8 @@ final class Snapshot {
         this.invokedNanos = history.nowNanos();
     }
 
-    CompletableFuture<?> read(List<Table> tables) {
+    /** Gives the timestamp, or fails unless every tablet was scanned. */
+CompletableFuture<Long> read(List<Table> tables) {
         PinStep.Builder hold = PinStep.newBuilder().setHold(Empty.getDefaultInstance());
         return stepAll(tables, hold)
                 .thenCompose(held -> {
@@ -68,8 +72,14 @@ final class Snapshot {
                     return stepAll(tables, PinStep.newBuilder().setFixAt(timestamp));
                 })
                 .thenCompose(fixed -> Futures.all(
-                        fixed.stream().map(pin -> scan(pin.getTablet())).toList()))
-                .whenComplete((_, _) -> release());
+                        fixed.stream().map(pin -> scan(pin.getTablet(), SCAN_TRIES)).toList()))
+                .thenApply(scanned -> {
+    if (scanned.contains(false)) {
+        throw SqlState.SERIALIZATION_FAILURE.error("a replica lacks the pin");
+    }
+    tables.forEach(table -> history.sums().noteUse(timestamp, table.id()));
+    return timestamp;
+}).whenComplete((_, _) -> release());
     }
 
     private CompletableFuture<List<PinResponse>> stepAll(List<Table> tables, PinStep.Builder step) {
@@ -108,7 +118,8 @@ final class Snapshot {
                 });
     }
 
-    private CompletableFuture<Boolean> scan(TabletRoute tablet) {
+    /** A follower may not have the pin yet. */
+private CompletableFuture<Boolean> scan(TabletRoute tablet, int tries) {
         NodeRef replica = Faults.any(tablet.getReplicasList(), random);
         ScanRequest request = ScanRequest.newBuilder()
                 .setTableId(tablet.getTableId())
@@ -124,8 +135,8 @@ final class Snapshot {
                 .call(replica.getAddress(), TabletMethods.SCAN, request, TIMEOUT)
                 .handle((page, failure) -> {
                     Workload.requireExpected(failure);
-                    return page != null && !page.hasRedirect() && record(replica, tablet, page);
-                });
+                    return page != null && !page.hasRedirect() && record(replica, tablet, page); })
+.thenCompose(scanned -> scanned || tries == 1 ? CompletableFuture.completedFuture(scanned) : process.after(SCAN_PAUSE).thenCompose(_ -> scan(tablet, tries - 1)));
     }
 
     private boolean record(NodeRef replica, TabletRoute tablet, ScanResponse page) {

@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import io.minitable.protocol.Mutation;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -54,6 +56,7 @@ public final class Workload {
     private final List<Client> clients;
     private long runs;
     private boolean hasCommits;
+private @Nullable Bank bank;
 
     private record Client(SimulatedNode gateway, Writers writers, Analyst analyst) {}
 
@@ -103,6 +106,77 @@ public final class Workload {
         hasCommits = true;
     }
 
+    /** From now on the clients hear of catalogs, routes and forces, as those of real gateways do. */
+    void followTheCluster() {
+        clients.forEach(client -> client.writers().followTheCluster());
+    }
+
+    /** Makes the tables of a {@link Bank}, which then gets about half of the commits. */
+    void addBank() {
+        RandomGenerator random = world.random();
+        createTable(Bank.ACCOUNTS, random.nextInt(2, 4), random.nextInt(1, 3), "100%");
+        createTable(Bank.RESERVES, random.nextInt(1, 3), 1, random.nextInt(4) == 0 ? new String[0] : new String[] {"100%"});
+        bank = new Bank(history, random);
+        openBooks();
+    }
+
+    /** Empties the bank's tables, whose sums a disaster may have broken. */
+    private void openBooks() {
+        Catalog catalog = cluster.catalog();
+        Connection connection = clients.getFirst().writers().connection();
+        long timestamp = 0;
+        for (Catalog.Table table : catalog.tables()) {
+            if (isOfTheBank(table)) {
+                keys().forEach(key -> connection.write(table, key, Mutation.Kind.DELETE, 0));
+                awaitIdle();
+                timestamp = Math.max(timestamp, awaitSnapshot(List.of(table)));
+            }
+        }
+        history.sums().open(catalog.requireTable(Bank.ACCOUNTS).id(), timestamp);
+    }
+
+    /** Reads the books once more, and leaves their tables to the other writers. */
+    private void closeBooks() {
+        var _ = awaitSnapshot(cluster.catalog().tables().stream().filter(this::isOfTheBank).toList());
+        world.runFor(Duration.ofMillis(1));
+        history.sums().close(world.nowNanos());
+        bank = null;
+    }
+
+    private long awaitSnapshot(List<Catalog.Table> tables) {
+        var timestamp = new AtomicLong();
+        cluster.await("a snapshot", () -> {
+            timestamp.set(world.await(clients.getFirst().writers().connection().snapshot(tables).exceptionally(_ -> 0L)));
+            return timestamp.get() != 0;
+        });
+        return timestamp.get();
+    }
+
+    private boolean isOfTheBank(Catalog.Table table) {
+        return bank != null && bank.owns(table);
+    }
+
+    private List<Catalog.Table> openTables(Catalog catalog) {
+        return catalog.tables().stream().filter(table -> !isOfTheBank(table)).toList();
+    }
+
+    /** Has a gateway reload, truncate or drop the bank's reserves, and says which. */
+    String changeReserves() {
+        Client client = Faults.any(clients, world.random());
+        return bank != null && client.gateway().isRunning()
+                ? bank.changeReserves(client.writers().connection())
+                : "leave the reserves";
+    }
+
+    /** Stops the load, and waits for the changes of definitions that are part of it. */
+    void rest() {
+        stop();
+        if (bank != null) {
+            awaitIdle();
+        }
+        cluster.catalog().tables().forEach(table -> awaitFresh(table.name()));
+    }
+
     /** Starts operations at random instants, until {@link #stop}. */
     public void start(Duration meanInterval) {
         act(++runs, meanInterval.toNanos());
@@ -124,6 +198,9 @@ public final class Workload {
     public void finish() {
         stop();
         awaitIdle();
+        if (bank != null) {
+            closeBooks();
+        }
         for (Catalog.Table table : cluster.catalog().tables()) {
             readAll(table);
             long acknowledged = history.acknowledgedWrites();
@@ -137,17 +214,20 @@ public final class Workload {
         check(new Excuses());
     }
 
-    /** Over and over for this time, each gateway has to write every key, and then read a watermark above its writes. */
+    /** Over and over for this time, each gateway has to write every key, to commit if the load has commits, and then read a watermark above its writes. */
     public void requireProgressFor(Duration time, Duration longestOutage, Duration oldestWatermark) {
         awaitIdle();
         long endNanos = world.nowNanos() + time.toNanos();
         while (world.nowNanos() < endNanos) {
             List<Catalog.Table> tables =
-                    List.copyOf(clients.getFirst().gateway().agent().catalog().tables());
+                    openTables(clients.getFirst().gateway().agent().catalog());
             long wanted = history.acknowledgedWrites() + (long) KEYS * tables.size() * clients.size();
             clients.forEach(client -> tables.forEach(
                     table -> keys().forEach(key -> client.writers().put(table, key))));
             requireSoon("writes", longestOutage, () -> history.acknowledgedWrites() == wanted);
+            if (hasCommits) {
+                requireCommits(tables, longestOutage);
+            }
             long timestamp = history.latestTimestamp();
             requireSoon(
                     "fresh watermarks",
@@ -160,6 +240,17 @@ public final class Workload {
                                             .handle((reading, failure) -> failure == null
                                                     && isFresh(reading, table, timestamp, oldestWatermark))))));
             world.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    /** They are rivals for the same keys. */
+    private void requireCommits(List<Catalog.Table> tables, Duration limit) {
+        List<CompletableFuture<Long>> commits = clients.stream().map(client -> client.writers().putAcross(tables)).toList();
+        requireSoon("commits", limit, () -> clients.stream().allMatch(client -> client.writers().isIdle()));
+        for (CompletableFuture<Long> commit : commits) {
+            if (commit.isCompletedExceptionally()) {
+                throw new AssertionError("a commit failed: " + commit.exceptionNow(), commit.exceptionNow());
+            }
         }
     }
 
@@ -217,9 +308,13 @@ public final class Workload {
         world.runFor(LONGEST_SAMPLE_READ);
         world.network().forgetRequests();
         history.clear();
+history.sums().close(Long.MIN_VALUE);
         readEverything();
         history.inheritRowsRead();
         cluster.catalog().tables().forEach(table -> awaitFresh(table.name()));
+        if (bank != null) {
+            openBooks();
+        }
     }
 
     /** Waits until all the table's samples are ready, show every acknowledged write, and answer on every replica. */
@@ -266,11 +361,32 @@ public final class Workload {
             Catalog.Table table = tables.get(random.nextInt(tables.size()));
             if (random.nextInt(5) == 0) {
                 client.analyst().act(table.id());
-            } else if (hasCommits && random.nextInt(4) == 0) {
-                client.writers().actOnAll(tables);
+            } else if (isOfTheBank(table) || (hasCommits && random.nextInt(4) == 0)) {
+                actOnSeveral(client, table);
             } else {
                 client.writers().act(table);
             }
+        }
+    }
+
+    /** Reads or commits this table together with others. */
+    private void actOnSeveral(Client client, Catalog.Table table) {
+        Connection connection = client.writers().connection();
+        if (connection.isFull()) {
+            return;
+        }
+        List<Catalog.Table> tables = connection.agent.catalog().tables().stream()
+                .filter(other -> isOfTheBank(other) == isOfTheBank(table))
+                .toList();
+        int choice = world.random().nextInt(6);
+        if (choice == 0) {
+            var _ = connection.snapshot(tables);
+        } else if (bank == null || !isOfTheBank(table)) {
+            client.writers().commit(tables);
+        } else if (choice < 3) {
+            client.analyst().actOnAll(tables);
+        } else if (choice < 5) {
+            bank.transfer(connection);
         }
     }
 

@@ -22,7 +22,7 @@ class PlantedBugTest {
     @EnumSource
     void someSeedCatches(PlantedBug bug, @TempDir Path folder) throws IOException, ReflectiveOperationException {
         try (URLClassLoader system = bug.plant(folder)) {
-            Method failure = system.loadClass(Simulation.class.getName()).getMethod("failure", long.class);
+            Method failure = system.loadClass(Simulation.class.getName()).getMethod("failure", long.class, boolean.class);
             long[] seeds = bug.seeds().limit(SEEDS).toArray();
             assertThat(seeds).contains(bug.likelySeed());
             Optional<String> caught = caughtBy(failure, bug.likelySeed()).or(() -> search(failure, seeds));
@@ -44,7 +44,7 @@ class PlantedBugTest {
     /** A broken promise, a node that halts on an invariant, an audit that finds drift, or a run that sticks. */
     private static Optional<String> caughtBy(Method failure, long seed) {
         try {
-            Optional<Throwable> outcome = ((Optional<?>) failure.invoke(null, seed)).map(Throwable.class::cast);
+            Optional<Throwable> outcome = ((Optional<?>) failure.invoke(null, seed, false)).map(Throwable.class::cast);
             outcome.ifPresent(thrown -> assertThat(Throwables.getCausalChain(thrown))
                     .as("a class that cannot be loaded twice would seem to catch every bug")
                     .noneMatch(LinkageError.class::isInstance));

@@ -24,7 +24,9 @@ public final class History {
     private final List<Attempt> acknowledged = new ArrayList<>();
     private final List<SampleRead> snapshotReads = new ArrayList<>();
     private final List<Supplier<List<Attempt>>> commits = new ArrayList<>();
-    private long attempts;
+    private final ConservedSums sums = new ConservedSums();
+private final Map<String, Double> counts = new TreeMap<>();
+private long attempts;
     private long writers;
     private long clearedWrites;
     private long clearedSampleReads;
@@ -43,6 +45,19 @@ public final class History {
 
     public KeyHistory key(long tableId, Key key) {
         return table(tableId).computeIfAbsent(key, _ -> new KeyHistory("key " + key + " of table " + tableId));
+    }
+
+    public ConservedSums sums() {
+        return sums;
+    }
+
+    /** Counts something that the run has met. */
+    public void count(String what) {
+        counts.merge("simulation." + what, 1.0, Double::sum);
+    }
+
+    public Map<String, Double> counts() {
+        return counts;
     }
 
     public long newWriter() {
@@ -150,6 +165,8 @@ public final class History {
                         .forEach(key -> key.reads.forEach(read ->
                                 key.witness(read.version(), read.interval().answeredNanos()))));
         commits.forEach(commit -> WholeCommits.complete(commit.get()));
+        sums.check(sampleReads, outcome -> count("sums of samples " + outcome));
+        sums.check(snapshotReads, outcome -> count("sums of snapshots " + outcome));
         tables.forEach((tableId, keys) -> {
             keys.values().forEach(LinearizableKeys::check);
             keys.values().forEach(GivenOrder::check);
