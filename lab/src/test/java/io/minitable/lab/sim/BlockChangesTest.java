@@ -243,6 +243,17 @@ class BlockChangesTest {
     }
 
     @Test
+    void aTableThatABlockEmptiesIsNotReadAtAnEarlierWatermark() {
+        long passed = watermarkOf(report);
+        BlockChange.Builder truncation = BlockChange.newBuilder().addErasedIds(report.id());
+        truncation.addStepsBuilder().setTruncateTable("report");
+
+        scene.world.await(control.changeBlock(truncation.build()));
+
+        assertThat(catalog().requireTable("report").descriptor().getRenamedMicros()).isGreaterThan(passed);
+    }
+
+    @Test
     void aBlockWithoutRowsIsOneCommand() {
         scene.world.await(scene.cluster.control().createTable("made", Workload.SCHEMA, List.of(), List.of()));
         assertFails(control.changeBlock(block), SqlState.DUPLICATE_TABLE);

@@ -1,5 +1,8 @@
 package io.minitable.lab.sim;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.minitable.protocol.CommitId;
 import static io.minitable.lab.sim.CommitScene.PLAIN;
 import static io.minitable.lab.sim.CommitScene.SAMPLED;
 import static io.minitable.lab.sim.CommitScene.SPREAD;
@@ -351,6 +354,21 @@ class CoordinatorTest {
                         world.await(after).commitTimestamp()))
                 .isSorted();
         assertThat(scene.values(PLAIN, SPREAD)).containsExactly(2L, 3L, 2L);
+    }
+
+    @Test
+    void aCommitThatMeetsSlowDisksLearnsItsLeadFromItsFirstAttempts() {
+        scene.cluster.nodes().forEach(node -> node.slowSyncs(Duration.ofSeconds(1)));
+        Set<CommitId> attempts = new HashSet<>();
+        scene.network.observe(packet -> {
+            if (app.sent(packet, StepCase.DECIDE)) {
+                attempts.add(((CommitRequest) packet.message()).getStep().getCommit());
+            }
+        });
+
+        world.await(app.commit(SAMPLED, 1, SPREAD));
+
+        assertThat(attempts).hasSizeLessThanOrEqualTo(3);
     }
 
     @Test

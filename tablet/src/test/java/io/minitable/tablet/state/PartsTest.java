@@ -83,6 +83,37 @@ class PartsTest {
     }
 
     @Test
+    void aClockThatStandsAtItsCeilingGivesNoLeadAndADrainRaisesTheTime() {
+        driver.capture(1, -1L);
+        var held = (WriteResult.Staged) driver.apply(TabletCommand.newBuilder()
+                        .setProposedTimestamp(300)
+                        .setClockBeyondMicros(1)
+                        .addWrites(commit.stageAndHold(put(1, "a"))))
+                .getFirst();
+        assertThat(held.state().getHeldAt()).isEqualTo(held.state().getTime() + 1);
+        driver.step(0, 1, commit.decide(900));
+
+        driver.apply(TabletCommand.newBuilder()
+                .setCommits(TabletCommand.Commits.newBuilder()
+                        .addDrains(commit.id())
+                        .setDrainTo(900)
+                        .setDrainKeys(10)
+                        .setDrainBytes(1000)));
+
+        assertThat(driver.valueOf(1)).isEqualTo(value("a"));
+    }
+
+    @Test
+    void aPartThatIsNotHeldIsDroppedWhenToldOfACommit() {
+        driver.stage(10, commit.stage(put(1, "late")));
+
+        driver.step(20, 1, commit.tell(committedAt(500)));
+        driver.drain(600, 10);
+
+        assertThat(driver.valueOf(1)).isNull();
+    }
+
+    @Test
     void aBandThatIsAddedDuringAHoldIsNotCompleteUntilThePartIsInPlace() {
         long heldAt =
                 driver.stage(100, commit.stageAndHold(put(1, "a"))).state().getHeldAt();
