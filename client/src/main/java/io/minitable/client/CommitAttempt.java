@@ -317,7 +317,7 @@ public final class CommitAttempt {
     }
 
     private long leadMicros(int doublings) {
-        return parts().leadMicros(history.misses() + doublings);
+        return parts().leadMicros(history, doublings);
     }
 
     private CompletableFuture<OptionalLong> holdAndDecide(Hold hold, Decision.Home home) {

@@ -19,6 +19,8 @@ final class CommitHistory {
     private int conflicts;
     private int otherRestarts;
     private int misses;
+    private long lastMissNanos;
+    private long slowNanos;
 
     /** A process that was restored with its memory must not use an id again, so random numbers will not do. */
     CommitId newId(Coordinator coordinator) {
@@ -50,8 +52,16 @@ final class CommitHistory {
         return misses;
     }
 
-    void noteMiss() {
+    /** The time that the quicker of its last two late decisions took, or 0. One alone may have met a failover. */
+    long slowNanos() {
+        return slowNanos;
+    }
+
+    /** Takes the time from the hold to the decision. */
+    void noteMiss(long nanos) {
         misses++;
+        slowNanos = Math.min(lastMissNanos, nanos);
+        lastMissNanos = nanos;
     }
 
     /** Counts a restart, and gives what the caller is to get: the same, unless there are to be no more attempts. */

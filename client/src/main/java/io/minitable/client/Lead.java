@@ -20,10 +20,14 @@ final class Lead {
     private long meanMicros = 16_000;
     private long deviationMicros = 6_000;
 
-    /** The lead for a commit of this size, which is doubled for each time that it has been too slow. */
-    long micros(int parts, long writes, int doublings) {
+    /**
+     * The lead for a commit of this size. It is doubled for each time that the commit has been too slow, and so many times more. Each attempt
+     * costs several syncs, so where those are slow it leaps to what the last ones would have needed.
+     */
+    long micros(int parts, long writes, CommitHistory history, int doublings) {
         long slackMicros = Math.min(MAX_SLACK_MICROS, MICROS_A_PART * parts + MICROS_A_WRITE * writes);
-        return Math.min(MAX_MICROS, (usualMicros() + slackMicros) << Math.min(doublings, 16));
+        long doubled = (usualMicros() + slackMicros) << Math.min(history.misses() + doublings, 16);
+        return Math.min(MAX_MICROS, Math.max(doubled, 3 * history.slowNanos() / 1_000));
     }
 
     /** A part waits for two thirds of the lead. */

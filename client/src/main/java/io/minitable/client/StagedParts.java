@@ -154,8 +154,8 @@ final class StagedParts {
         return home;
     }
 
-    long leadMicros(int doublings) {
-        return coordinator.lead().micros(parts.size(), writesGiven, doublings);
+    long leadMicros(CommitHistory history, int doublings) {
+        return coordinator.lead().micros(parts.size(), writesGiven, history, doublings);
     }
 
     Tally tally() {
