@@ -357,18 +357,19 @@ class CoordinatorTest {
     }
 
     @Test
-    void aCommitThatMeetsSlowDisksLearnsItsLeadFromItsFirstAttempts() {
-        scene.cluster.nodes().forEach(node -> node.slowSyncs(Duration.ofSeconds(1)));
+    void aCommitWhoseDecisionsAreAllSlowGetsThroughAtItsThirdAttempt() {
         Set<CommitId> attempts = new HashSet<>();
-        scene.network.observe(packet -> {
+        scene.network.hold(packet -> {
             if (app.sent(packet, StepCase.DECIDE)) {
                 attempts.add(((CommitRequest) packet.message()).getStep().getCommit());
+                world.schedule(Duration.ofMillis(800).toNanos(), () -> scene.network.release(packet::equals));
             }
+            return app.sent(packet, StepCase.DECIDE);
         });
 
         world.await(app.commit(SAMPLED, 1, SPREAD));
 
-        assertThat(attempts).hasSizeLessThanOrEqualTo(3);
+        assertThat(attempts).hasSize(3);
     }
 
     @Test

@@ -39,7 +39,7 @@ enum PlantedBug {
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            415, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            531, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
             265,
             "tablet.state.Absorption",
@@ -49,7 +49,7 @@ enum PlantedBug {
             149, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
     A_MISSING_FSYNC(33, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            234,
+            134,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -58,27 +58,27 @@ enum PlantedBug {
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(255, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(779, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            707, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
+            799, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
     EVERY_LEADER_ON_ONE_BRANCH(731, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
-    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(104, "control.Requests", "!request.hasPermit() || isShown", "true"),
+    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(209, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            84,
+            265,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            34, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(237, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            244, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(37, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
-            331,
+            495,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            707,
+            439,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
@@ -90,20 +90,27 @@ enum PlantedBug {
             "LOG.error(",
             "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
     A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
-            347,
+            519,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "if (hasLeader && !(",
-            "if (tablets.isBehind(entry.getTablet()) || hasLeader && !(");
+            "if (tablets.isBehind(entry.getTablet()) || hasLeader && !("),
 
-    /** The seeds that can show a bug. */
+    A_COMMIT_BELOW_SOME_HOLD(0, Runs.COMMITS, "client.Holds", "highest = Math.max(highest, state.getHeldAt());", "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
+    A_COMMIT_WITHOUT_ITS_LAPSED_PART(0, Runs.COMMITS, "client.Holds", "!isSound || !held.equals(staged)", "false"),
+    A_FRONTIER_PASSING_A_HELD_PART(0, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
+    A_SNAPSHOT_MISSING_A_HELD_PART(0, Runs.COMMITS, "tablet.pin.Pin", "&& keys.pendingUpTo(tablet.parts(), at).isEmpty()", ""),
+    A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(0, Runs.COMMITS, "tablet.commit.CommitRecovery", "if (part.state() == CommitPart.State.HELD) {", "if (false) {");
+
+    /** The seeds that can show a bug. Only the last kind is run with commits, so that a change to those leaves the others as they were. */
     enum Runs {
         ORDINARY,
         SITES,
-        DISASTERS
+        DISASTERS,
+        COMMITS
     }
 
-    /** The seed that last caught it, as the test prints it. One that no longer does only makes the test slower. */
+    /** The seed that last caught it. If it no longer does, the test searches for another. */
     private final long likelySeed;
 
     private final Runs runs;
@@ -127,7 +134,9 @@ enum PlantedBug {
         return likelySeed;
     }
 
-    LongStream seeds() {
+    boolean needsCommits() { return runs == Runs.COMMITS; }
+
+LongStream seeds() {
         return LongStream.iterate(0, seed -> seed + 1)
                 .filter(seed -> Simulation.hasDisasters(seed) == (runs == Runs.DISASTERS))
                 .filter(seed -> runs != Runs.SITES || Simulation.hasSites(seed));

@@ -6,51 +6,66 @@ import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The simulator is worth only what it can catch. These seeds all pass without a planted bug. */
+/**
+ * The simulator is worth only what it can catch. For each bug, some seed has to fail with it, and to pass without it.
+ *
+ * <p>With {@code -Dplanted.renew=true} it searches longer, and writes the seeds that it finds into {@link PlantedBug}.
+ */
 class PlantedBugTest {
-    private static final int SEEDS = 200;
+    private static final boolean RENEWS = Boolean.getBoolean("planted.renew");
+    private static final int SEEDS = RENEWS ? 3_000 : 600;
+    private static final Path BUGS = Path.of("src/test/java/io/minitable/lab/sim/PlantedBug.java");
+
+    private record Catch(long seed, String how) {}
 
     @ParameterizedTest
     @EnumSource
     void someSeedCatches(PlantedBug bug, @TempDir Path folder) throws IOException, ReflectiveOperationException {
         try (URLClassLoader system = bug.plant(folder)) {
-            Method failure = system.loadClass(Simulation.class.getName()).getMethod("failure", long.class, boolean.class);
-            long[] seeds = bug.seeds().limit(SEEDS).toArray();
-            assertThat(seeds).contains(bug.likelySeed());
-            Optional<String> caught = caughtBy(failure, bug.likelySeed()).or(() -> search(failure, seeds));
-            assertThat(caught).isPresent();
-            System.out.println(bug + ": " + caught.orElseThrow());
+            Method failure =
+                    system.loadClass(Simulation.class.getName()).getMethod("failure", long.class, boolean.class);
+            Optional<Catch> found = caughtBy(failure, bug, bug.likelySeed()).or(() -> search(failure, bug));
+            assertThat(found).isPresent();
+            Catch caught = found.orElseThrow();
+            System.out.println(bug + ": seed " + caught.seed() + ": " + caught.how());
+            assertThat(Simulation.failure(caught.seed(), bug.needsCommits()))
+                    .as("seed %d without the bug", caught.seed())
+                    .isEmpty();
+            if (RENEWS) {
+                Files.writeString(
+                        BUGS, Files.readString(BUGS).replaceFirst("(\\b" + bug + "\\(\\s*)\\d+", "$1" + caught.seed()));
+            }
         }
     }
 
     /** No seed begins after a catch. By itself, each thread of a stream would first finish its share. */
-    private static Optional<String> search(Method failure, long[] seeds) {
-        var caught = new AtomicReference<String>();
-        Arrays.stream(seeds)
-                .parallel()
+    private static Optional<Catch> search(Method failure, PlantedBug bug) {
+        var caught = new AtomicReference<Catch>();
+        bug.seeds().limit(SEEDS).boxed().toList().parallelStream()
                 .filter(_ -> caught.get() == null)
-                .forEach(seed -> caughtBy(failure, seed).ifPresent(caught::set));
+                .forEach(seed -> caughtBy(failure, bug, seed).ifPresent(caught::set));
         return Optional.ofNullable(caught.get());
     }
 
     /** A broken promise, a node that halts on an invariant, an audit that finds drift, or a run that sticks. */
-    private static Optional<String> caughtBy(Method failure, long seed) {
+    private static Optional<Catch> caughtBy(Method failure, PlantedBug bug, long seed) {
         try {
-            Optional<Throwable> outcome = ((Optional<?>) failure.invoke(null, seed, false)).map(Throwable.class::cast);
+            Optional<Throwable> outcome =
+                    ((Optional<?>) failure.invoke(null, seed, bug.needsCommits())).map(Throwable.class::cast);
             outcome.ifPresent(thrown -> assertThat(Throwables.getCausalChain(thrown))
                     .as("a class that cannot be loaded twice would seem to catch every bug")
                     .noneMatch(LinkageError.class::isInstance));
             return outcome.filter(AssertionError.class::isInstance)
-                    .map(thrown -> "seed " + seed + ": "
-                            + thrown.getMessage().lines().findFirst().orElseThrow());
+                    .map(thrown -> new Catch(
+                            seed, thrown.getMessage().lines().findFirst().orElseThrow()));
         } catch (ReflectiveOperationException impossible) {
             throw new IllegalStateException(impossible);
         }

@@ -1,5 +1,6 @@
 package io.minitable.lab.sim;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -37,7 +38,22 @@ class SimulationTest {
                         "minitable.sample.copies",
                         "minitable.sample.audit.rows",
                         "minitable.sample.lost.histories",
-                        "simulation.disasters roll_back right",
+                        "minitable.forward.messages ahead",
+"minitable.tablet.commit.overdue.parts",
+"minitable.tablet.commit.read.waits",
+"simulation.commits list 40001",
+"simulation.commits steps 57014",
+"simulation.commits reload committed",
+"simulation.commits under a stopped clock",
+"simulation.restarts a tablet gave up waiting for the decision",
+"simulation.restarts a tablet has dropped the rows that it had staged",
+"simulation.restarts an earlier write to one of its rows is waiting",
+"simulation.restarts another commit has locked row",
+"simulation.rival erasures done",
+"simulation.splits under a hold",
+"simulation.sums of samples balanced across tables",
+"simulation.sums of snapshots balanced across tables",
+"simulation.disasters roll_back right",
                         "simulation.disasters roll_back reported",
                         "simulation.disasters return_of_the_replaced right",
                         "simulation.disasters damage right",
@@ -45,6 +61,19 @@ class SimulationTest {
                         "simulation.disasters force_controllers right"))
                 .allSatisfy(counter ->
                         assertThat(campaign.counts().get(counter)).as(counter).isPositive());
+        for (String kind : List.of("list", "steps", "transfer")) {
+            assertMost(campaign, "simulation.commits " + kind, "committed");
+        }
+        assertMost(campaign, "simulation.snapshots", "read");
+    }
+
+    /** Checks prove little if nearly everything is refused. */
+    private static void assertMost(Campaign campaign, String kind, String outcome) {
+        double all = campaign.counts().entrySet().stream()
+                .filter(count -> count.getKey().startsWith(kind + " "))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
+        assertThat(campaign.counts().get(kind + " " + outcome)).as(kind).isGreaterThan(all / 2);
     }
 
     @ParameterizedTest
