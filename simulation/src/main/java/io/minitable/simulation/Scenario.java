@@ -29,7 +29,8 @@ public record Scenario(String className, String methodName, List<Object> argumen
         } catch (InvocationTargetException failure) {
             for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
                 if (cause instanceof LinkageError) {
-                    throw new IllegalStateException("a class that cannot be loaded twice would seem to catch every bug", cause);
+                    throw new IllegalStateException(
+                            "a class that cannot be loaded twice would seem to catch every bug", cause);
                 }
             }
             return Optional.ofNullable(failure.getCause());

@@ -1,11 +1,11 @@
 package io.minitable.lab.sim;
 
-import io.minitable.core.Rate;
-import io.minitable.core.Sampling;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
 import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.lab.sim.history.History;
 import io.minitable.lab.sim.history.SampleRead;
 import io.minitable.lab.sim.history.Version;
@@ -76,12 +76,15 @@ final class Analyst {
                     .flatMap(id -> reading.catalog().table(id).stream())
                     .filter(table -> readySamples(table, reading).contains(whole))
                     .toList();
-            ready.stream().mapToLong(table -> reading.watermark(table.id())).min().ifPresent(at -> {
-                for (Catalog.Table table : ready) {
-                    history.sums().noteUse(at, table.id());
-                    var _ = read(table, whole, at);
-                }
-            });
+            ready.stream()
+                    .mapToLong(table -> reading.watermark(table.id()))
+                    .min()
+                    .ifPresent(at -> {
+                        for (Catalog.Table table : ready) {
+                            history.sums().noteUse(at, table.id());
+                            var _ = read(table, whole, at);
+                        }
+                    });
         });
     }
 
@@ -99,22 +102,21 @@ final class Analyst {
     /** Asks the keeper, and records the answer if some sample is ready. */
     CompletableFuture<WatermarkReading> readWatermark(long tableId) {
         long invokedNanos = history.nowNanos();
-        return reader().read(List.of(tableId), TIMEOUT)
-                .thenApply(reading -> {
-                    if (reading.catalog()
-                            .table(tableId)
-                            .filter(table -> !readySamples(table, reading).isEmpty())
-                            .isPresent()) {
-                        long watermark = reading.watermark(tableId);
-                        history.add(new WatermarkRead(
-                                tableId,
-                                history.since(invokedNanos),
-                                watermark,
-                                reading.maxAgeMicros(watermark),
-                                reading.catalog().state().getForcedAt()));
-                    }
-                    return reading;
-                });
+        return reader().read(List.of(tableId), TIMEOUT).thenApply(reading -> {
+            if (reading.catalog()
+                    .table(tableId)
+                    .filter(table -> !readySamples(table, reading).isEmpty())
+                    .isPresent()) {
+                long watermark = reading.watermark(tableId);
+                history.add(new WatermarkRead(
+                        tableId,
+                        history.since(invokedNanos),
+                        watermark,
+                        reading.maxAgeMicros(watermark),
+                        reading.catalog().state().getForcedAt()));
+            }
+            return reading;
+        });
     }
 
     /** Reads every replica of every shard, and says whether all that serve reads answered. */

@@ -71,13 +71,17 @@ final class Bank {
             CompletableFuture<?> transfer = reserves.isEmpty()
                     ? read(connection, accounts, someKeys())
                             .thenComposeAsync(
-                                    rows -> new Transfer(connection).share(rows, 0).commit(), connection.process)
+                                    rows -> new Transfer(connection)
+                                            .share(rows, 0)
+                                            .commit(),
+                                    connection.process)
                     : transferReserves(connection, accounts, reserves.orElseThrow());
             connection.track(transfer, (_, _) -> {});
         });
     }
 
-    private CompletableFuture<?> transferReserves(Connection connection, Catalog.Table accounts, Catalog.Table reserves) {
+    private CompletableFuture<?> transferReserves(
+            Connection connection, Catalog.Table accounts, Catalog.Table reserves) {
         return Futures.all(List.of(readWithMirror(connection, accounts), read(connection, reserves, someKeys())))
                 .thenComposeAsync(
                         rows -> {
@@ -123,8 +127,8 @@ final class Bank {
                         .thenComposeAsync(
                                 now -> reload(connection, control, now, old, now.requireTable(hidden)),
                                 connection.process)
-                        .exceptionallyCompose(failure -> control.dropTable(hidden)
-                                .thenCompose(_ -> CompletableFuture.failedFuture(failure))),
+                        .exceptionallyCompose(failure ->
+                                control.dropTable(hidden).thenCompose(_ -> CompletableFuture.failedFuture(failure))),
                 (_, _) -> {});
         return "reload the reserves through " + hidden;
     }
@@ -182,7 +186,8 @@ final class Bank {
 
         /** Gives the rows new balances, whose sum is higher by the amount. Some are closed. */
         Transfer share(List<Account> rows, long amount) {
-            long left = amount + rows.stream().mapToLong(row -> row.entry().balance()).sum();
+            long left = amount
+                    + rows.stream().mapToLong(row -> row.entry().balance()).sum();
             for (Account row : rows.subList(1, rows.size())) {
                 long balance = random.nextInt(6) == 0 ? 0 : anyAmount();
                 set(row, Entry.of(balance));

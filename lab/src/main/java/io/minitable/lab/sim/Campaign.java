@@ -1,6 +1,5 @@
 package io.minitable.lab.sim;
 
-import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -19,10 +19,12 @@ import java.util.stream.IntStream;
  */
 public record Campaign(NavigableMap<Long, Throwable> failures, Map<String, Double> counts) {
     /** Runs the seeds from {@code first} on. Each has one thread to itself, so their number changes no result. */
-    public static Campaign run(long first, long seeds, int threads) { return run(first, seeds, threads, (_, _) -> {}); }
+    public static Campaign run(long first, long seeds, int threads) {
+        return run(first, seeds, threads, (_, _) -> {});
+    }
 
-/** The same, but it also tells of each failure at once. */
-static Campaign run(long first, long seeds, int threads, BiConsumer<Long, Throwable> onFailure) {
+    /** The same, but it also tells of each failure at once. */
+    static Campaign run(long first, long seeds, int threads, BiConsumer<Long, Throwable> onFailure) {
         Campaign campaign = new Campaign(new TreeMap<>(), new TreeMap<>());
         AtomicLong next = new AtomicLong(first);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -48,7 +50,7 @@ static Campaign run(long first, long seeds, int threads, BiConsumer<Long, Throwa
         } catch (AssertionError | RuntimeException failure) {
             synchronized (this) {
                 failures.put(seed, failure);
-onFailure.accept(seed, failure);
+                onFailure.accept(seed, failure);
             }
         }
     }

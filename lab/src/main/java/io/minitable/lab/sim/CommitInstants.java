@@ -75,6 +75,19 @@ final class CommitInstants {
         return before + what + " at " + (step == StepCase.STEP_NOT_SET ? "STAGE" : step);
     }
 
+    /**
+     * From now on until the network releases them, some parts neither hear their outcome nor can ask for it. So the home alone knows that
+     * those commits, which their callers see succeed, are not aborted.
+     */
+    void keepOutcomesFromParts() {
+        world.network()
+                .hold(packet -> packet.message() instanceof CommitRequest request
+                        && (request.getStep().hasTell()
+                                ? request.getTabletId() % 2 == 0
+                                : request.getStep().hasDecide()
+                                        && nodeAt(packet.from()).role() == NodeRole.TABLET));
+    }
+
     private String cause(Event event, Packet packet, StepCase step, Faults faults) {
         SimulatedNode sender = nodeAt(packet.from());
         String name = event.name().toLowerCase(Locale.ROOT) + " " + packet.from() + " " + packet.to();
@@ -113,14 +126,19 @@ final class CommitInstants {
                 .skip(random.nextInt(4))
                 .findFirst()
                 .orElse(Key.of(Workload.KEYS - 1L));
-        cluster.operator().agent().catalog().table(tableId).map(Catalog.Table::name).ifPresent(table -> {
-            CompletableFuture<?> split = operator.split(table, at);
-            if (world.runUntil(split::isDone, PATIENCE)
-                    && !split.isCompletedExceptionally()
-                    && step == StepCase.DECIDE) {
-                workload.history().count("splits under a hold");
-            }
-        });
+        cluster.operator()
+                .agent()
+                .catalog()
+                .table(tableId)
+                .map(Catalog.Table::name)
+                .ifPresent(table -> {
+                    CompletableFuture<?> split = operator.split(table, at);
+                    if (world.runUntil(split::isDone, PATIENCE)
+                            && !split.isCompletedExceptionally()
+                            && step == StepCase.DECIDE) {
+                        workload.history().count("splits under a hold");
+                    }
+                });
     }
 
     private void stall(List<SimulatedNode> nodes) {

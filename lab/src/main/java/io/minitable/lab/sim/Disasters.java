@@ -85,10 +85,12 @@ final class Disasters {
         long copiedNanos = world.nowNanos();
         boolean atOneInstant = random.nextBoolean();
         Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
-        for (SimulatedNode victim : victims) {
-            backups.put(victim, victim.backUp());
-            world.runFor(Duration.ofMillis(atOneInstant ? 0 : random.nextInt(500)));
-        }
+        run.amidCommits(() -> {
+            for (SimulatedNode victim : victims) {
+                backups.put(victim, victim.backUp());
+                world.runFor(Duration.ofMillis(atOneInstant ? 0 : random.nextInt(500)));
+            }
+        });
         run.steps(random.nextInt(1, 10));
         restore(backups, before, copiedNanos);
     }
@@ -180,10 +182,12 @@ final class Disasters {
         TabletRoute route = Faults.any(tablets, random).getRoute();
         List<SimulatedNode> away = some(nodes(route.getReplicasList()), 2);
         begin("force tablet " + route.getTabletId() + " without", away);
-        nodes(route.getReplicasList()).stream()
-                .filter(survivor -> !away.contains(survivor) && random.nextBoolean())
-                .forEach(this::fallBehind);
-        takeAway(away);
+        run.amidCommits(() -> {
+            nodes(route.getReplicasList()).stream()
+                    .filter(survivor -> !away.contains(survivor) && random.nextBoolean())
+                    .forEach(this::fallBehind);
+            takeAway(away);
+        });
         for (TabletListing tablet : tablets) {
             if (tablet.getRoute().equals(route) || random.nextInt(3) == 0) {
                 var _ = rescuer.force(tablet.getRoute(), random.nextBoolean());
@@ -197,10 +201,12 @@ final class Disasters {
         List<SimulatedNode> away = new ArrayList<>(cluster.nodes(NodeRole.CONTROLLER));
         SimulatedNode survivor = away.remove(random.nextInt(away.size()));
         begin("force the controllers without", away);
-        if (random.nextBoolean()) {
-            fallBehind(survivor);
-        }
-        takeAway(away);
+        run.amidCommits(() -> {
+            if (random.nextBoolean()) {
+                fallBehind(survivor);
+            }
+            takeAway(away);
+        });
         rescuer.forceControllers(survivor);
         world.runFor(Duration.ofMillis(random.nextInt(8_000)));
         away.stream().filter(_ -> random.nextBoolean()).forEach(SimulatedNode::wipe);

@@ -184,7 +184,7 @@ final class Faults {
     }
 
     /** Does nothing if the cluster could not survive it just now. */
-void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
+    void stop(List<SimulatedNode> nodes, Consumer<SimulatedNode> how) {
         if (nodes.stream().noneMatch(node -> bereaved.contains(node.role())) || recover()) {
             nodes.forEach(how);
             nodes.forEach(node -> restarting.add(node.role()));

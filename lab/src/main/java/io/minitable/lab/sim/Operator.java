@@ -26,21 +26,21 @@ final class Operator {
     private static final List<List<String>> SAMPLINGS =
             List.of(List.of(), List.of("run"), List.of("run"), List.of("residue"), List.of("residue", "run"));
     private static final int MAX_TABLETS = 9;
-private static final int BANK_TABLETS = 4;
+    private static final int BANK_TABLETS = 4;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final ControlClient control;
     private final GivenUpCommands givenUp;
     private final boolean hasSites;
-private final boolean hasBank;
+    private final boolean hasBank;
     private final List<CompletableFuture<?>> commands = new ArrayList<>();
     private final Set<String> drained = new TreeSet<>();
     private List<TabletListing> tablets = List.of();
 
     /** With {@code hasSites}, the table has the {@link Workload#SITE_COLUMNS}. With {@code hasBank}, half the commands are for the accounts. */
     Operator(SimulatedCluster cluster, boolean hasSites, boolean hasBank) {
-this.hasBank = hasBank;
+        this.hasBank = hasBank;
         this.hasSites = hasSites;
         this.cluster = cluster;
         this.random = cluster.world().random();
@@ -58,7 +58,8 @@ this.hasBank = hasBank;
         Key key = Key.of(random.nextLong(1, Workload.KEYS));
         Rate rate = Rate.parse(RATES.get(random.nextInt(RATES.size())));
         String table = hasBank && random.nextBoolean() ? Bank.ACCOUNTS : TABLE;
-String[] by = (hasSites && table.equals(TABLE) ? Faults.any(SAMPLINGS, random) : List.<String>of()).toArray(String[]::new);
+        String[] by = (hasSites && table.equals(TABLE) ? Faults.any(SAMPLINGS, random) : List.<String>of())
+                .toArray(String[]::new);
         String sample = rate + " " + List.of(by) + " of " + table;
         return switch (random.nextInt(20)) {
             case 0, 1, 2 ->

@@ -104,8 +104,6 @@ final class Ordeals {
         }
     }
 
-    
-
     private void outlastHungDisk() {
         List<SimulatedNode> nodes = votersOfOneRole();
         boolean readsToo = random.nextBoolean();

@@ -72,7 +72,11 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private int campaign() {
-        Campaign campaign = Campaign.run(firstSeed, seeds, threads, (seed, failure) -> System.out.printf(
+        Campaign campaign = Campaign.run(
+                firstSeed,
+                seeds,
+                threads,
+                (seed, failure) -> System.out.printf(
                         "seed %d failed: %s%n",
                         seed, failure.toString().lines().findFirst().orElseThrow()));
         campaign.counts().forEach((name, count) -> {
@@ -80,7 +84,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 System.out.printf("%,16.0f  %s%n", count, name);
             }
         });
-        
+
         System.out.printf(
                 "%,d of %,d seeds passed.%s%n",
                 seeds - campaign.failures().size(),

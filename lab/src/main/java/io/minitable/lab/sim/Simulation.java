@@ -1,18 +1,18 @@
 package io.minitable.lab.sim;
 
-import java.util.ArrayList;
-import io.minitable.protocol.NodeRole;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.minitable.core.DurableFiles;
 import io.minitable.core.Rate;
 import io.minitable.lab.sim.history.Excuses;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.RelayedCall;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,9 +37,9 @@ public final class Simulation {
     private final Workload workload;
     private final Operator operator;
     private final CommitInstants instants;
-private final boolean hasCommits;
-private final Duration loadInterval;
-    
+    private final boolean hasCommits;
+    private final Duration loadInterval;
+
     private Faults faults;
 
     /**
@@ -52,7 +52,7 @@ private final Duration loadInterval;
             long events, Duration virtualTime, long writes, long sampleReads, Map<String, Double> counts) {}
 
     private Simulation(long seed, boolean hasCommits, Consumer<String> trace) {
-this.hasCommits = hasCommits;
+        this.hasCommits = hasCommits;
         this.world = new World(seed);
         this.random = world.random();
         this.trace = trace;
@@ -83,8 +83,12 @@ this.hasCommits = hasCommits;
             workload.addSiteColumns(Operator.TABLE);
             var _ = world.await(cluster.control().createSample(Operator.TABLE, Rate.parse("30%"), "run"));
         }
-        if (hasCommits) { workload.addCommits(); }
-if (hasBank) { workload.addBank(); }
+        if (hasCommits) {
+            workload.addCommits();
+        }
+        if (hasBank) {
+            workload.addBank();
+        }
         this.loadInterval = Duration.ofMillis(random.nextInt(10, 60));
     }
 
@@ -93,7 +97,6 @@ if (hasBank) { workload.addBank(); }
     }
 
     /** One seed in seven has single writes alone, which no lock slows down. */
-
     static boolean hasCommits(long seed) {
         return Math.floorMod(seed, 7) != 6;
     }
@@ -125,7 +128,9 @@ if (hasBank) { workload.addBank(); }
     }
 
     /** Why the seed fails, if it does. */
-    public static Optional<Throwable> failure(long seed, boolean hasCommits) { try { var _ = run(seed, hasCommits, _ -> {});
+    public static Optional<Throwable> failure(long seed, boolean hasCommits) {
+        try {
+            var _ = run(seed, hasCommits, _ -> {});
             return Optional.empty();
         } catch (AssertionError | RuntimeException failure) {
             return Optional.of(failure);
@@ -157,7 +162,7 @@ if (hasBank) { workload.addBank(); }
         ordeals.outlastBadHardware();
         settle();
         finish();
-operator.givenUp().check();
+        operator.givenUp().check();
         if (!cluster.lostWrites().isEmpty()) {
             throw new AssertionError("a loss was reported, though nothing was lost: " + cluster.lostWrites());
         }
@@ -197,7 +202,9 @@ operator.givenUp().check();
 
     private void finish() {
         workload.finish();
-        if (hasCommits && !cluster.holdsWithin(Duration.ofMinutes(1), () -> leftOfCommits().isEmpty())) {
+        if (hasCommits
+                && !cluster.holdsWithin(
+                        Duration.ofMinutes(1), () -> leftOfCommits().isEmpty())) {
             throw new AssertionError("commits have left something behind: " + leftOfCommits());
         }
     }
@@ -206,7 +213,12 @@ operator.givenUp().check();
         List<String> left = new ArrayList<>();
         for (SimulatedNode node : cluster.nodes(NodeRole.TABLET)) {
             for (String what : List.of("parts", "locked.keys", "untold.outcomes")) {
-                if (node.process().meters().get("minitable.tablet.commit." + what).gauge().value() > 0) {
+                if (node.process()
+                                .meters()
+                                .get("minitable.tablet.commit." + what)
+                                .gauge()
+                                .value()
+                        > 0) {
                     left.add(what + " on " + node.name());
                 }
             }
@@ -253,6 +265,20 @@ operator.givenUp().check();
             }
             take(choice < 2 ? "heal" : choice < 6 ? operator.act() : faults.strike());
         }
+    }
+
+    /** In some seeds with commits, runs the strike while some of those are half told. */
+    void amidCommits(Runnable strike) {
+        if (!hasCommits || random.nextBoolean()) {
+            strike.run();
+            return;
+        }
+        note("keep outcomes from some parts");
+        instants.keepOutcomesFromParts();
+        world.runFor(Duration.ofMillis(random.nextInt(500)));
+        strike.run();
+        world.network().loseHeld();
+        world.network().release();
     }
 
     void command() {

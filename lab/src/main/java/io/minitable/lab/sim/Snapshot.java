@@ -44,9 +44,9 @@ final class Snapshot {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration SCAN_PAUSE = Duration.ofMillis(30);
-private static final int SCAN_TRIES = 4;
+    private static final int SCAN_TRIES = 4;
 
-private final VirtualProcess process;
+    private final VirtualProcess process;
     private final History history;
     private final RandomGenerator random;
     private final long pinId;
@@ -63,7 +63,7 @@ private final VirtualProcess process;
     }
 
     /** Gives the timestamp, or fails unless every tablet was scanned. */
-CompletableFuture<Long> read(List<Table> tables) {
+    CompletableFuture<Long> read(List<Table> tables) {
         PinStep.Builder hold = PinStep.newBuilder().setHold(Empty.getDefaultInstance());
         return stepAll(tables, hold)
                 .thenCompose(held -> {
@@ -71,15 +71,17 @@ CompletableFuture<Long> read(List<Table> tables) {
                             held.stream().mapToLong(PinResponse::getAt).max().orElseThrow();
                     return stepAll(tables, PinStep.newBuilder().setFixAt(timestamp));
                 })
-                .thenCompose(fixed -> Futures.all(
-                        fixed.stream().map(pin -> scan(pin.getTablet(), SCAN_TRIES)).toList()))
+                .thenCompose(fixed -> Futures.all(fixed.stream()
+                        .map(pin -> scan(pin.getTablet(), SCAN_TRIES))
+                        .toList()))
                 .thenApply(scanned -> {
-    if (scanned.contains(false)) {
-        throw SqlState.SERIALIZATION_FAILURE.error("a replica lacks the pin");
-    }
-    tables.forEach(table -> history.sums().noteUse(timestamp, table.id()));
-    return timestamp;
-}).whenComplete((_, _) -> release());
+                    if (scanned.contains(false)) {
+                        throw SqlState.SERIALIZATION_FAILURE.error("a replica lacks the pin");
+                    }
+                    tables.forEach(table -> history.sums().noteUse(timestamp, table.id()));
+                    return timestamp;
+                })
+                .whenComplete((_, _) -> release());
     }
 
     private CompletableFuture<List<PinResponse>> stepAll(List<Table> tables, PinStep.Builder step) {
@@ -119,7 +121,7 @@ CompletableFuture<Long> read(List<Table> tables) {
     }
 
     /** A follower may not have the pin yet. */
-private CompletableFuture<Boolean> scan(TabletRoute tablet, int tries) {
+    private CompletableFuture<Boolean> scan(TabletRoute tablet, int tries) {
         NodeRef replica = Faults.any(tablet.getReplicasList(), random);
         ScanRequest request = ScanRequest.newBuilder()
                 .setTableId(tablet.getTableId())
@@ -135,8 +137,11 @@ private CompletableFuture<Boolean> scan(TabletRoute tablet, int tries) {
                 .call(replica.getAddress(), TabletMethods.SCAN, request, TIMEOUT)
                 .handle((page, failure) -> {
                     Workload.requireExpected(failure);
-                    return page != null && !page.hasRedirect() && record(replica, tablet, page); })
-.thenCompose(scanned -> scanned || tries == 1 ? CompletableFuture.completedFuture(scanned) : process.after(SCAN_PAUSE).thenCompose(_ -> scan(tablet, tries - 1)));
+                    return page != null && !page.hasRedirect() && record(replica, tablet, page);
+                })
+                .thenCompose(scanned -> scanned || tries == 1
+                        ? CompletableFuture.completedFuture(scanned)
+                        : process.after(SCAN_PAUSE).thenCompose(_ -> scan(tablet, tries - 1)));
     }
 
     private boolean record(NodeRef replica, TabletRoute tablet, ScanResponse page) {

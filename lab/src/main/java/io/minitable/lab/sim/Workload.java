@@ -1,7 +1,5 @@
 package io.minitable.lab.sim;
 
-import io.minitable.protocol.Mutation;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +16,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.lab.sim.history.Excuses;
 import io.minitable.lab.sim.history.History;
 import io.minitable.lab.sim.history.Version;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -56,7 +56,7 @@ public final class Workload {
     private final List<Client> clients;
     private long runs;
     private boolean hasCommits;
-private @Nullable Bank bank;
+    private @Nullable Bank bank;
 
     private record Client(SimulatedNode gateway, Writers writers, Analyst analyst) {}
 
@@ -115,7 +115,8 @@ private @Nullable Bank bank;
     void addBank() {
         RandomGenerator random = world.random();
         createTable(Bank.ACCOUNTS, random.nextInt(2, 4), random.nextInt(1, 3), "100%");
-        createTable(Bank.RESERVES, random.nextInt(1, 3), 1, random.nextInt(4) == 0 ? new String[0] : new String[] {"100%"});
+        createTable(
+                Bank.RESERVES, random.nextInt(1, 3), 1, random.nextInt(4) == 0 ? new String[0] : new String[] {"100%"});
         bank = new Bank(history, random);
         openBooks();
     }
@@ -137,7 +138,8 @@ private @Nullable Bank bank;
 
     /** Reads the books once more, and leaves their tables to the other writers. */
     private void closeBooks() {
-        var _ = awaitSnapshot(cluster.catalog().tables().stream().filter(this::isOfTheBank).toList());
+        var _ = awaitSnapshot(
+                cluster.catalog().tables().stream().filter(this::isOfTheBank).toList());
         world.runFor(Duration.ofMillis(1));
         history.sums().close(world.nowNanos());
         bank = null;
@@ -146,7 +148,8 @@ private @Nullable Bank bank;
     private long awaitSnapshot(List<Catalog.Table> tables) {
         var timestamp = new AtomicLong();
         cluster.await("a snapshot", () -> {
-            timestamp.set(world.await(clients.getFirst().writers().connection().snapshot(tables).exceptionally(_ -> 0L)));
+            timestamp.set(world.await(
+                    clients.getFirst().writers().connection().snapshot(tables).exceptionally(_ -> 0L)));
             return timestamp.get() != 0;
         });
         return timestamp.get();
@@ -245,8 +248,13 @@ private @Nullable Bank bank;
 
     /** They are rivals for the same keys. */
     private void requireCommits(List<Catalog.Table> tables, Duration limit) {
-        List<CompletableFuture<Long>> commits = clients.stream().map(client -> client.writers().putAcross(tables)).toList();
-        requireSoon("commits", limit, () -> clients.stream().allMatch(client -> client.writers().isIdle()));
+        List<CompletableFuture<Long>> commits = clients.stream()
+                .map(client -> client.writers().putAcross(tables))
+                .toList();
+        requireSoon(
+                "commits",
+                limit,
+                () -> clients.stream().allMatch(client -> client.writers().isIdle()));
         for (CompletableFuture<Long> commit : commits) {
             if (commit.isCompletedExceptionally()) {
                 throw new AssertionError("a commit failed: " + commit.exceptionNow(), commit.exceptionNow());
@@ -308,7 +316,7 @@ private @Nullable Bank bank;
         world.runFor(LONGEST_SAMPLE_READ);
         world.network().forgetRequests();
         history.clear();
-history.sums().close(Long.MIN_VALUE);
+        history.sums().close(Long.MIN_VALUE);
         readEverything();
         history.inheritRowsRead();
         cluster.catalog().tables().forEach(table -> awaitFresh(table.name()));

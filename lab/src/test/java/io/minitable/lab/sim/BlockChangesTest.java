@@ -250,7 +250,8 @@ class BlockChangesTest {
 
         scene.world.await(control.changeBlock(truncation.build()));
 
-        assertThat(catalog().requireTable("report").descriptor().getRenamedMicros()).isGreaterThan(passed);
+        assertThat(catalog().requireTable("report").descriptor().getRenamedMicros())
+                .isGreaterThan(passed);
     }
 
     @Test

@@ -1,8 +1,5 @@
 package io.minitable.lab.sim;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.minitable.protocol.CommitId;
 import static io.minitable.lab.sim.CommitScene.PLAIN;
 import static io.minitable.lab.sim.CommitScene.SAMPLED;
 import static io.minitable.lab.sim.CommitScene.SPREAD;
@@ -25,6 +22,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.lab.sim.CommitScene.Program;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitStep.StepCase;
 import io.minitable.protocol.WriteRequest;
@@ -36,8 +34,10 @@ import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

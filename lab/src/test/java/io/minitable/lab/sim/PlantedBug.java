@@ -96,11 +96,22 @@ enum PlantedBug {
             "if (hasLeader && !(",
             "if (tablets.isBehind(entry.getTablet()) || hasLeader && !("),
 
-    A_COMMIT_BELOW_SOME_HOLD(0, Runs.COMMITS, "client.Holds", "highest = Math.max(highest, state.getHeldAt());", "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
+    A_COMMIT_BELOW_SOME_HOLD(
+            0,
+            Runs.COMMITS,
+            "client.Holds",
+            "highest = Math.max(highest, state.getHeldAt());",
+            "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
     A_COMMIT_WITHOUT_ITS_LAPSED_PART(0, Runs.COMMITS, "client.Holds", "!isSound || !held.equals(staged)", "false"),
     A_FRONTIER_PASSING_A_HELD_PART(0, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
-    A_SNAPSHOT_MISSING_A_HELD_PART(0, Runs.COMMITS, "tablet.pin.Pin", "&& keys.pendingUpTo(tablet.parts(), at).isEmpty()", ""),
-    A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(0, Runs.COMMITS, "tablet.commit.CommitRecovery", "if (part.state() == CommitPart.State.HELD) {", "if (false) {");
+    A_SNAPSHOT_MISSING_A_HELD_PART(
+            0, Runs.COMMITS, "tablet.pin.Pin", "&& keys.pendingUpTo(tablet.parts(), at).isEmpty()", ""),
+    A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(
+            0,
+            Runs.COMMITS,
+            "tablet.commit.CommitRecovery",
+            "if (part.state() == CommitPart.State.HELD) {",
+            "if (false) {");
 
     /** The seeds that can show a bug. Only the last kind is run with commits, so that a change to those leaves the others as they were. */
     enum Runs {
@@ -134,9 +145,11 @@ enum PlantedBug {
         return likelySeed;
     }
 
-    boolean needsCommits() { return runs == Runs.COMMITS; }
+    boolean needsCommits() {
+        return runs == Runs.COMMITS;
+    }
 
-LongStream seeds() {
+    LongStream seeds() {
         return LongStream.iterate(0, seed -> seed + 1)
                 .filter(seed -> Simulation.hasDisasters(seed) == (runs == Runs.DISASTERS))
                 .filter(seed -> runs != Runs.SITES || Simulation.hasSites(seed));

@@ -1,9 +1,9 @@
 package io.minitable.lab.sim;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,21 +39,21 @@ class SimulationTest {
                         "minitable.sample.audit.rows",
                         "minitable.sample.lost.histories",
                         "minitable.forward.messages ahead",
-"minitable.tablet.commit.overdue.parts",
-"minitable.tablet.commit.read.waits",
-"simulation.commits list 40001",
-"simulation.commits steps 57014",
-"simulation.commits reload committed",
-"simulation.commits under a stopped clock",
-"simulation.restarts a tablet gave up waiting for the decision",
-"simulation.restarts a tablet has dropped the rows that it had staged",
-"simulation.restarts an earlier write to one of its rows is waiting",
-"simulation.restarts another commit has locked row",
-"simulation.rival erasures done",
-"simulation.splits under a hold",
-"simulation.sums of samples balanced across tables",
-"simulation.sums of snapshots balanced across tables",
-"simulation.disasters roll_back right",
+                        "minitable.tablet.commit.overdue.parts",
+                        "minitable.tablet.commit.read.waits",
+                        "simulation.commits list 40001",
+                        "simulation.commits steps 57014",
+                        "simulation.commits reload committed",
+                        "simulation.commits under a stopped clock",
+                        "simulation.restarts a tablet gave up waiting for the decision",
+                        "simulation.restarts a tablet has dropped the rows that it had staged",
+                        "simulation.restarts an earlier write to one of its rows is waiting",
+                        "simulation.restarts another commit has locked row",
+                        "simulation.rival erasures done",
+                        "simulation.splits under a hold",
+                        "simulation.sums of samples balanced across tables",
+                        "simulation.sums of snapshots balanced across tables",
+                        "simulation.disasters roll_back right",
                         "simulation.disasters roll_back reported",
                         "simulation.disasters return_of_the_replaced right",
                         "simulation.disasters damage right",

@@ -147,8 +147,8 @@ public final class ConservedSums {
                         && write.key.mayBeLost(write))) {
             return "reported";
         }
-        throw new BrokenPromise(
-                "at %d %s: the sum is %d (read at %d)\n  %s".formatted(at, breach, sum(wrong), answeredNanos, wrong.rows));
+        throw new BrokenPromise("at %d %s: the sum is %d (read at %d)\n  %s"
+                .formatted(at, breach, sum(wrong), answeredNanos, wrong.rows));
     }
 
     private long sum(Page page) {

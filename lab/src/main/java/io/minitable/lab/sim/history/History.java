@@ -25,8 +25,8 @@ public final class History {
     private final List<SampleRead> snapshotReads = new ArrayList<>();
     private final List<Supplier<List<Attempt>>> commits = new ArrayList<>();
     private final ConservedSums sums = new ConservedSums();
-private final Map<String, Double> counts = new TreeMap<>();
-private long attempts;
+    private final Map<String, Double> counts = new TreeMap<>();
+    private long attempts;
     private long writers;
     private long clearedWrites;
     private long clearedSampleReads;
