@@ -202,31 +202,7 @@ public final class Simulation {
 
     private void finish() {
         workload.finish();
-        if (hasCommits
-                && !cluster.holdsWithin(
-                        Duration.ofMinutes(1), () -> leftOfCommits().isEmpty())) {
-            throw new AssertionError("commits have left something behind: " + leftOfCommits());
-        }
-    }
-
-    private List<String> leftOfCommits() {
-        List<String> left = new ArrayList<>();
-        for (SimulatedNode node : cluster.nodes(NodeRole.TABLET)) {
-            for (String what : List.of("parts", "locked.keys", "untold.outcomes")) {
-                if (node.process()
-                                .meters()
-                                .get("minitable.tablet.commit." + what)
-                                .gauge()
-                                .value()
-                        > 0) {
-                    left.add(what + " on " + node.name());
-                }
-            }
-        }
-        if (cluster.catalog().state().getCommitsCount() > 0) {
-            left.add("outcomes in the catalog");
-        }
-        return left;
+        if (hasCommits) { new Leftovers(cluster).requireNone(); }
     }
 
     /** Says whether the cluster has become whole again. */
