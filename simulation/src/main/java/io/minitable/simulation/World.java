@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Virtual time and the events that wait for it. Nothing happens except inside one of the {@code run} methods. */
 public final class World {
+    /** A loop that spins would keep the clock from ever moving on. */
+    private static final int MAX_EVENTS_AT_AN_INSTANT = 2_000_000;
+
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
     private final VirtualNetwork network;
     private long nowNanos;
+    private int eventsAtThisInstant;
     private long eventsScheduled;
     private @Nullable AssertionError failure;
 
@@ -90,6 +94,10 @@ public final class World {
                 return false;
             }
             events.remove();
+            eventsAtThisInstant = next.dueNanos == nowNanos ? eventsAtThisInstant + 1 : 0;
+            if (eventsAtThisInstant > MAX_EVENTS_AT_AN_INSTANT) {
+                throw new AssertionError("some task keeps repeating without waiting");
+            }
             nowNanos = next.dueNanos;
             next.action.run();
             if (failure != null) {

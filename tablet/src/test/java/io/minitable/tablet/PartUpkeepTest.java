@@ -17,6 +17,7 @@ import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.FreezeTabletRequest;
+import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.SplitTabletRequest;
 import io.minitable.protocol.TabletAdminResponse;
@@ -97,6 +98,33 @@ class PartUpkeepTest {
             assertThat(server.rowsAround(0).size()).isEqualTo(LARGE - 100);
             assertThat(server.rowsAround(LARGE)).hasSize(100).allMatch(row -> row.endsWith("@" + heldAt));
         }
+    }
+
+    @Test
+    void aDrainThatCannotCommitWaitsInsteadOfSpinning() {
+        cluster.step(0, commit.decide(stageAndHold(LARGE)));
+        Server leader = cluster.leader(0);
+        cluster.until(() -> hasRow(leader, 0));
+        cluster.world
+                .network()
+                .hold(packet -> packet.message() instanceof GroupBatch batch
+                        && !batch.getRaft().isEmpty());
+        long before = cluster.world.eventsScheduled();
+        // A command that is repeated takes the rest of the room that a leader has for entries in flight.
+        SplitTabletRequest split = SplitTabletRequest.newBuilder()
+                .setTabletId(TABLET)
+                .setChildId(TABLET + 1)
+                .setKey(Requests.key(2 * LARGE).toByteString())
+                .build();
+        for (int i = 0; i < 12; i++) {
+            var _ = cluster.send(leader, TabletAdminMethods.SPLIT, split);
+        }
+
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.world.eventsScheduled() - before).isLessThan(20_000);
+        cluster.world.network().release();
+        cluster.until(() -> hasRow(leader, LARGE - 1));
     }
 
     @Test

@@ -31,7 +31,12 @@ record Leftovers(SimulatedCluster cluster) {
         List<String> left = new ArrayList<>();
         for (SimulatedNode node : cluster.nodes(NodeRole.TABLET)) {
             for (String what : List.of("parts", "locked.keys", "untold.outcomes")) {
-                if (node.process().meters().get("minitable.tablet.commit." + what).gauge().value() > 0) {
+                if (node.process()
+                                .meters()
+                                .get("minitable.tablet.commit." + what)
+                                .gauge()
+                                .value()
+                        > 0) {
                     left.add(what + " on " + node.name());
                 }
             }

@@ -5,14 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import io.minitable.core.DurableFiles;
 import io.minitable.core.Rate;
 import io.minitable.lab.sim.history.Excuses;
-import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.RelayedCall;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -202,7 +200,9 @@ public final class Simulation {
 
     private void finish() {
         workload.finish();
-        if (hasCommits) { new Leftovers(cluster).requireNone(); }
+        if (hasCommits) {
+            new Leftovers(cluster).requireNone();
+        }
     }
 
     /** Says whether the cluster has become whole again. */

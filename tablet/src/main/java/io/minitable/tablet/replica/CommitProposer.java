@@ -297,7 +297,7 @@ final class CommitProposer {
                         packed.forEach(step -> step.result().completeExceptionally(failure));
                     }
                 });
-        if (inFlight.contains(work)) {
+        if (!applied.isDone()) {
             proposeSoon();
         }
         return applied;
