@@ -1,7 +1,7 @@
 # Coordinating a commit: short cuts, locks and the lead
 
 [The protocol](atomic-commits.md) leaves the coordinator four choices: how a small commit saves rounds, what happens at a lock, how a single write waits, and how far
-ahead to hold. [The design notes](../docs/internals/commits.md) describe the result. Figures that are called simulated are in virtual time, with links of up to 1 ms.
+ahead to hold. [The design notes](../docs/internals/commits.md) describe the result. Figures that are called simulated are in virtual time, with links of up to 1 ms. None of these choices was timed on real processes.
 
 ## A short cut that gives up
 
