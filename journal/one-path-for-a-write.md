@@ -48,4 +48,7 @@ refusing it would gain nothing. The trial writes that a large statement sent ahe
 
 A `RETURNING` list that can fail, such as `1 / n`, is computed once before the commit and once after. Otherwise its error would come with the rows written.
 
+**Results.** The three scripts now leave no part in 16 commits, and no query saw one. With six of the rules above taken out together, 13 of 48 tests failed, some for each rule's case.
+The rates of `COPY` and of batches were not measured for this entry. `bench/sql-writes commits` times them.
+
 **Tests.** `ImplicitTransactionsTest` puts a rival between a pipeline's statements and its Sync. `BlocksTest` reads own writes, `StoppedCommitsTest` commits beside a tablet without a majority, and `HeldLogTest` compares the log with a list.

@@ -66,6 +66,7 @@ def an_analyst_pages_through_a_sample_and_sees_its_notice(connection):
             cursor.execute("SELECT id FROM psycopg_rows WHERE id >= %s ORDER BY id", [0])
             assert [row[0] for row in cursor] == list(range(52))
         assert len([notice for notice in notices if notice.startswith("sample=100% watermark=")]) == 1, notices
+        analyst.execute("SET minitable.transactions = refuse")
         expect("0A000", lambda: analyst.execute("INSERT INTO psycopg_rows VALUES (99)"))
 
 

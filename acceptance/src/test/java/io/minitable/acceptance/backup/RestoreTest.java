@@ -77,7 +77,7 @@ class RestoreTest {
 
     @AfterEach
     void dropTables() throws SQLException {
-        cluster.execute("DROP TABLE IF EXISTS docs, \"No Rows\", other");
+        cluster.execute("DROP TABLE IF EXISTS docs, \"No Rows\", other, earlier");
     }
 
     @AfterAll
