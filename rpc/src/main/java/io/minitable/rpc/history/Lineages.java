@@ -10,6 +10,9 @@ public final class Lineages {
     /** How many branches a tablet lists. A witness that has missed more cannot be checked against it. */
     public static final int MAX_BRANCHES = 64;
 
+    /** Without the clock, each write adds a microsecond. */
+    private static final long BRIEF_MICROS = 1_000_000;
+
     private static final List<Branch> ORIGIN = List.of(Branch.getDefaultInstance());
 
     /** How a lineage that is heard stands to one that is known. */
@@ -156,16 +159,38 @@ public final class Lineages {
      * the lost history may have put that into place at an earlier timestamp, and the present one may never learn its outcome.
      */
     static long completeUntil(Lineage lost, Lineage present) {
-        long fork = fork(lost, present);
         List<Branch> way = present.getBranchesList();
         for (int next = way.size(); next > 0; next--) {
             if (lost.getBranchesList().contains(way.get(next - 1))) {
+                long fork = fork(lost, present);
                 return next == way.size()
                         ? fork
                         : beforeHolds(fork, way.get(next).getHeldFrom());
             }
         }
-        return fork;
+        return estimateCompleteUntil(entryBefore(lost.getBranches(0)), way);
+    }
+
+    /**
+     * For a lost history that is listed only from a time after the fork. The present one most likely began with the last branch that follows
+     * an entry from before that time. But a restored tablet counts on from its old time until it hears the clock, and then leaps into a
+     * further branch. So brief branches before a leap are taken for new too.
+     */
+    private static long estimateCompleteUntil(long lostFrom, List<Branch> way) {
+        int first = way.size() - 1;
+        while (first >= 0 && entryBefore(way.get(first)) > lostFrom) {
+            first--;
+        }
+        if (first < 0) {
+            return lostFrom;
+        }
+        boolean hasLeapt = way.get(first).getIdleMicros() > BRIEF_MICROS;
+        while (hasLeapt
+                && first > 1
+                && entryBefore(way.get(first)) - way.get(first - 1).getFrom() < BRIEF_MICROS) {
+            first--;
+        }
+        return beforeHolds(entryBefore(way.get(first)), way.get(first).getHeldFrom());
     }
 
     /** The time, or an earlier one that is below the holds. {@code heldFrom} is as in a {@link Branch}. */
@@ -173,18 +198,13 @@ public final class Lineages {
         return heldFrom == 0 ? time : Math.min(time, heldFrom - 1);
     }
 
-    /** Where two lineages parted. If they list no branch in common, it is the likeliest time. */
+    /** Where two lineages parted that list a branch in common. */
     static long fork(Lineage known, Lineage heard) {
         for (Branch branch : known.getBranchesList().reversed()) {
             if (heard.getBranchesList().contains(branch)) {
                 return Math.min(lastEntry(end(known, branch)), lastEntry(end(heard, branch)));
             }
         }
-        long knownFrom = entryBefore(known.getBranches(0));
-        return heard.getBranchesList().stream()
-                .mapToLong(Lineages::entryBefore)
-                .filter(from -> from <= knownFrom)
-                .max()
-                .orElse(knownFrom);
+        throw new IllegalArgumentException("the lineages list no branch in common");
     }
 }

@@ -114,6 +114,21 @@ class WitnessTest {
     }
 
     @Test
+    void withNoBranchInCommonALossBeginsBeforeWhatARestoredTabletLoggedWithoutTheClock() {
+        long second = 1_000_000;
+        Lineage copy = at(elect(Lineages.of(List.of(), 0), second), 10 * second);
+        Lineage lost = at(copy, 12 * second);
+        for (int i = 0; i < 5; i++) {
+            lost = elect(lost, (20 + i) * second);
+        }
+        witness.hear(KeyRange.ALL, lost);
+        List<Branch> withoutClock = Lineages.branch(copy.getBranchesList(), 1, 11 * second, second);
+        Lineage present = Lineages.of(Lineages.branch(withoutClock, 2, 40 * second, 29 * second - 1), 41 * second);
+
+        assertThat(witness.hear(KeyRange.ALL, present)).isEqualTo(forked(KeyRange.ALL, 10 * second, 24 * second));
+    }
+
+    @Test
     void aLateMessageOfTheLostHistoryIsTurnedAway() {
         Lineage copy = elect(Lineages.of(List.of(), 0), 10);
         witness.hear(KeyRange.ALL, at(copy, 20));
