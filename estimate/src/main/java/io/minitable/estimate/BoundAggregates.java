@@ -20,6 +20,7 @@ import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.DoubleFunction;
 import java.util.function.Function;
 
@@ -57,6 +58,33 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
 
     /** The bound that the aggregate's side names. Most need rows that were sampled independently of each other. */
     Scalar of(Aggregate aggregate, boolean areRowsIndependent) {
+        Scalar bound = ofFinite(aggregate, areRowsIndependent);
+        boolean addsUp = RowAggregates.addsUpAmounts(aggregate) || Aggregates.SPREADS.contains(aggregate.name());
+        return addsUp && areRowsIndependent && mayOverlookNonFinite(aggregate) ? withoutTail(aggregate) : bound;
+    }
+
+    /**
+     * One infinity or NaN in an input can make a whole sum so, whatever function lies between. It is not overlooked if the tail that has it
+     * is run through the query, and so opens the bounds of its own group alone.
+     */
+    private boolean mayOverlookNonFinite(Aggregate aggregate) {
+        Growth growth = growthOf(aggregate);
+        Growth.Reach reach = aggregate.side() == Side.LOW ? growth.below() : growth.above();
+        return !(reach == Growth.Reach.KNOWN ? growth.columns() : Set.of()).containsAll(nonFiniteInputsOf(aggregate));
+    }
+
+    /** Those whose tails have such a value, or are not at hand. */
+    private List<StoredColumn> nonFiniteInputsOf(Aggregate aggregate) {
+        return new GrowthReader(rows, scaling.inquiry())
+                .floatInputsOf(aggregate.arguments().getFirst()).stream()
+                        .filter(column -> scaling.inquiry()
+                                .tail(column)
+                                .map(tail -> tail.hasInfinite(column.position()))
+                                .orElse(true))
+                        .toList();
+    }
+
+    private Scalar ofFinite(Aggregate aggregate, boolean areRowsIndependent) {
         Scalar open = new Constant(null, aggregate.type());
         boolean isLow = aggregate.side() == Side.LOW;
         return switch (aggregate.name()) {
@@ -327,8 +355,9 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     }
 
     private Growth growthOf(Aggregate aggregate) {
-        return new GrowthReader(rows, scaling.inquiry())
+        Growth growth = new GrowthReader(rows, scaling.inquiry())
                 .read(aggregate.arguments().getFirst());
+        return nonFiniteInputsOf(aggregate).isEmpty() ? growth : growth.ofEitherSign();
     }
 
     private Optional<Histogram> surveyOf(Aggregate aggregate, Growth growth) {

@@ -73,6 +73,11 @@ record Growth(Reach below, Reach above, double size, Set<StoredColumn> columns) 
         return new Growth(below.unknown(), above.unknown(), size, columns);
     }
 
+    /** With no side ruled out. */
+    Growth ofEitherSign() {
+        return new Growth(below.or(Reach.KNOWN), above.or(Reach.KNOWN), size, columns);
+    }
+
     Growth withSize(double replacement) {
         return new Growth(below, above, replacement, columns);
     }

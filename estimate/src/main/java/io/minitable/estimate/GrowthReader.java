@@ -20,6 +20,8 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.types.value.PgType;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -153,8 +155,7 @@ final class GrowthReader {
             case "abs", "@" -> read(arguments.getFirst()).absolute();
             case "round", "trunc", "floor", "ceil", "ceiling", "cbrt" -> read(arguments.getFirst());
             // A logarithm of any finite double lies within a few hundred of zero.
-            case "ln", "log", "log10", "sign", "sin", "cos", "tanh", "atan" ->
-                inquiry.isGauged() && usesInfiniteColumn(call) ? Growth.UNKNOWN : Growth.between(-1, 1);
+            case "ln", "log", "log10", "sign", "sin", "cos", "tanh", "atan" -> Growth.between(-1, 1);
             case "extract" ->
                 !arguments.getLast().type().is(PgType.INTERVAL)
                                 && CYCLIC_FIELDS.contains(TimeFields.field(arguments.getFirst()))
@@ -182,27 +183,31 @@ final class GrowthReader {
         };
     }
 
-    /** Whether the tail of one of its columns has an infinity or NaN. It asks for them all. */
-    private boolean usesInfiniteColumn(Scalar value) {
-        boolean isFound = false;
-        for (Variable variable : Trees.variables(value)) {
-            Scalar definition = definitions.get(variable);
-            Relation groups = groupings.get(variable);
-            Scan scan = scans.get(variable);
-            if (definition != null) {
-                isFound |= usesInfiniteColumn(definition);
-            } else if (groups != null) {
-                isFound |= ofLoneRows(groups, inquiry).usesInfiniteColumn(variable);
-            } else if (scan != null
-                    && scan.table() instanceof Table.Stored table
-                    && (variable.type().is(PgType.FLOAT4) || variable.type().is(PgType.FLOAT8))) {
-                int position = scan.columns().indexOf(variable);
-                isFound |= inquiry.tail(new StoredColumn(table, position))
-                        .filter(tail -> tail.hasInfinite(position))
-                        .isPresent();
-            }
+    /** The stored floats that the value is computed from. Those that it only compares pass nothing on. */
+    Set<StoredColumn> floatInputsOf(Scalar value) {
+        Set<StoredColumn> inputs = new LinkedHashSet<>();
+        addFloatInputs(value, inputs, new HashSet<>());
+        return inputs;
+    }
+
+    private void addFloatInputs(Scalar value, Set<StoredColumn> inputs, Set<Scalar> visited) {
+        if (value.type().is(PgType.BOOL) || !visited.add(value)) {
+            return;
         }
-        return isFound;
+        Scalar definition = definitions.get(value);
+        Relation groups = groupings.get(value);
+        Scan scan = scans.get(value);
+        if (definition != null) {
+            addFloatInputs(definition, inputs, visited);
+        } else if (groups != null) {
+            inputs.addAll(ofLoneRows(groups, inquiry).floatInputsOf(value));
+        } else if (scan != null
+                && scan.table() instanceof Table.Stored table
+                && (value.type().is(PgType.FLOAT4) || value.type().is(PgType.FLOAT8))) {
+            inputs.add(new StoredColumn(table, scan.columns().indexOf(value)));
+        } else {
+            value.children().forEach(part -> addFloatInputs(part, inputs, visited));
+        }
     }
 
     /** A constant term is in every row, and so makes no outliers. */
