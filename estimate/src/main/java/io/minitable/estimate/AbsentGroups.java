@@ -1,5 +1,6 @@
 package io.minitable.estimate;
 
+import io.minitable.estimate.GroupOrigins.Origin;
 import io.minitable.estimate.Meaning.Kind;
 import io.minitable.estimate.ScalarReader.Read;
 import io.minitable.estimate.statistics.GroupTail;
@@ -9,20 +10,19 @@ import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,50 +30,55 @@ import java.util.stream.Stream;
  * such a group is that its totals are small, since {@link UnlistedGroups} allows for the exceptions. Its key and its other figures may be anything.
  *
  * <p>So a listing may lack its row, but it must not be able to win a contest or to be another's {@linkplain Neighbours neighbour}. A
- * <em>floor</em> on the groups' size shuts it out of all that follows.
+ * <em>floor</em> on the groups' size shuts it out of all that follows. Joined groups may be absent from each of their {@link GroupOrigins}.
  */
-final class AbsentGroups {
-    private final Scaling scaling;
-
-    /** The supports of the groups that have passed a floor. */
-    private final Set<Variable> floored = new HashSet<>();
-
+record AbsentGroups(Scaling scaling, GroupOrigins origins) {
     /** A comparison of each group's own estimate with a bar. */
     private record Hurdle(Scalar figure, boolean isMinimum, Scalar bar) {}
 
-    AbsentGroups(Scaling scaling) {
-        this.scaling = scaling;
+    /** Whether an absent group bears on a decision by these values. */
+    boolean mayBeAmong(Lineage groups, List<Scalar> values) {
+        return scaling.isJudged() && !origins.lacking(groups, values).isEmpty();
     }
 
-    private boolean mayBeAmong(Lineage groups) {
-        return scaling.inquiry().isGauged()
-                && !scaling.rate().isWhole()
-                && groups.shape().isGroups()
-                && !floored.contains(groups.support());
-    }
-
-    void noteNoneAmong(Lineage groups) {
-        Optional.ofNullable(groups.support()).ifPresent(floored::add);
-    }
-
-    /** For those of a filter or a join. */
+    /** For those of a filter. */
     void checkConditions(List<Scalar> conditions, ScalarReader reader) {
-        if (!mayBeAmong(reader.input())) {
+        check(conditions, true, reader);
+    }
+
+    /** The reader has the joined rows. */
+    void checkJoin(Join join, Lineage left, Lineage right, ScalarReader reader) {
+        if (scaling.isJudged()) {
+            List<Origin> padded = origins.paddedBy(join, left, right);
+            origins.noteJoin(reader.input(), left, right);
+            check(Scalars.conjuncts(join.condition()), join.kind() == JoinKind.INNER, reader);
+            GroupOrigins.noteBlanks(padded);
+        }
+    }
+
+    /** A floor counts only if the rows that fail it are dropped. */
+    private void check(List<Scalar> conditions, boolean dropsRows, ScalarReader reader) {
+        if (!mayBeAmong(reader.input(), conditions)) {
             return;
         }
-        if (conditions.stream().anyMatch(condition -> isFloor(condition, reader))) {
-            noteNoneAmong(reader.input());
-        } else if (conditions.stream().anyMatch(condition -> isContest(condition, reader))) {
-            throw Refusal.ABSENT_GROUP.error();
+        origins.notePick(reader.input(), conditions);
+        for (Origin origin : origins.lacking(reader.input(), conditions)) {
+            if (dropsRows && conditions.stream().anyMatch(condition -> isFloor(condition, origin, reader))) {
+                origin.noteFloor();
+            } else if (conditions.stream().anyMatch(condition -> isContest(condition, origin, reader))) {
+                throw Refusal.ABSENT_GROUP.error();
+            }
         }
     }
 
-    private boolean isFloor(Scalar condition, ScalarReader reader) {
+    private boolean isFloor(Scalar condition, Origin origin, ScalarReader reader) {
         return hurdleIn(condition, reader)
                 .filter(hurdle -> {
                     Meaning meaning = reader.read(hurdle.figure).meaning();
 
-                    return hurdle.isMinimum && isSize(hurdle.figure, reader) && isOutOfReach(hurdle.bar, meaning);
+                    return hurdle.isMinimum
+                            && isSize(hurdle.figure, origin, reader)
+                            && isOutOfReach(hurdle.bar, meaning);
                 })
                 .isPresent();
     }
@@ -88,17 +93,18 @@ final class AbsentGroups {
     }
 
     /** Whether a rare group may pass it where common ones fail. Places were checked with their windows. */
-    private boolean isContest(Scalar condition, ScalarReader reader) {
+    private boolean isContest(Scalar condition, Origin origin, ScalarReader reader) {
         if (Logic.isCall(condition, "and") || Logic.isCall(condition, "or")) {
-            return condition.children().stream().anyMatch(part -> isContest(part, reader));
+            return condition.children().stream().anyMatch(part -> isContest(part, origin, reader));
         } else if ((Logic.isCall(condition, "not")
                         && Logic.isCall(condition.children().getFirst(), "is null"))
                 || (Logic.isCall(condition, "<>") && BoundArithmetic.testsForNothing(condition))) {
             return false;
         }
-        return Trees.variables(condition).stream().anyMatch(column -> isFigure(column, reader))
+        return Trees.variables(condition).stream()
+                        .anyMatch(column -> isFigure(column, reader) && origins.reads(column, origin))
                 && hurdleIn(condition, reader)
-                        .filter(hurdle -> isSize(hurdle.figure, reader)
+                        .filter(hurdle -> isSize(hurdle.figure, origin, reader)
                                 && (hurdle.isMinimum
                                         || Thresholds.number(Conditions.unwidened(hurdle.bar))
                                                         .orElse(0)
@@ -128,10 +134,22 @@ final class AbsentGroups {
         return (kind == Kind.TOTAL || kind == Kind.STATISTIC) && isOwnEstimate(value, reader);
     }
 
-    /** Whether it is near zero in a group that the sample lacks. */
-    private boolean isSize(Scalar figure, ScalarReader reader) {
+    /** Whether it is near zero where the sample lacks a group of this origin, and rises with the group. */
+    private boolean isSize(Scalar figure, Origin origin, ScalarReader reader) {
         return scaling.inquiry().figures().isTotal(figure)
+                && origins.isOwn(figure, origin)
                 && !reader.read(figure).meaning().favoursThinGroups(true);
+    }
+
+    /** Whether it is near zero in every row that an absent group has cost or left blank. */
+    private boolean isSmallIfAbsent(Scalar figure, ScalarReader reader) {
+        return scaling.inquiry().figures().isTotal(figure)
+                && origins.lacking(reader.input(), List.of(figure)).stream()
+                        .allMatch(origin -> origins.isOwn(figure, origin));
+    }
+
+    private boolean isSize(Scalar figure, ScalarReader reader) {
+        return isSmallIfAbsent(figure, reader) && !reader.read(figure).meaning().favoursThinGroups(true);
     }
 
     /** The key that decides an order, unless no figure has a part in it. */
@@ -148,7 +166,7 @@ final class AbsentGroups {
         return Optional.empty();
     }
 
-    /** Whether an absent group may come first whatever its size. Such an order is treated as a minimum of the keys is. */
+    /** Whether an absent group may come first whatever its size. */
     private static boolean isLedByKey(List<Scalar> partition, List<SortKey> order, ScalarReader reader) {
         return !reader.input().key().isUniqueOn(partition)
                 && order.stream()
@@ -164,7 +182,7 @@ final class AbsentGroups {
 
     /** Whether a group comes before every absent one in this order. */
     private Scalar leads(SortKey key, ScalarReader reader) {
-        return scaling.inquiry().figures().isTotal(key.value())
+        return isSmallIfAbsent(key.value(), reader)
                         && Numbers.isNumber(key.value().type())
                 ? Logic.not(Logic.test(
                         "is true", Reals.compare(reader.read(key.value()).scalar(), key.descending() ? "<" : ">", 0)))
@@ -177,24 +195,31 @@ final class AbsentGroups {
                 && reader.read(key.value()).meaning().oneRow() != null;
     }
 
+    /** The test that a group's place in this order is safe from the absent ones. It is empty if all places are. */
+    private Optional<Scalar> leadIn(List<Scalar> partition, List<SortKey> order, ScalarReader reader) {
+        return isLedByKey(partition, order, reader)
+                ? Optional.of(Logic.FALSE)
+                : figureIn(partition, order, reader)
+                        .filter(key -> !isByCount(key, reader))
+                        .map(key -> leads(key, reader));
+    }
+
     /** The groups that a limit keeps of the reader's. If it has room for them all, they are a listing. */
     Lineage limited(Limit limit, ScalarReader reader) {
         Lineage input = reader.input();
         var limits = new CheckLimits(scaling);
-        if (!mayBeAmong(input)
-                || !(limit.input() instanceof Sort sort)
+        if (!(limit.input() instanceof Sort sort)
+                || !mayBeAmong(input, sort.scalars())
+                || limit.count() == 0
                 || (limit.count() >= TopLists.MOST_PLACES && limit.offset() == 0)) {
             return limits.apply(limit, input);
         }
-        boolean mayCut = limit.count() > 0 && (limit.offset() > 0 || limit.count() < namedAmong(input.relation()));
-        if (mayCut && isLedByKey(List.of(), sort.keys(), reader)) {
-            scaling.note(Caveat.FIRST_GROUPS);
-        }
-        Optional<SortKey> contest = figureIn(List.of(), sort.keys(), reader).filter(key -> !isByCount(key, reader));
-        if (contest.isEmpty()) {
+        origins.notePick(input, sort.scalars());
+        Optional<Scalar> lead = leadIn(List.of(), sort.keys(), reader);
+        if (lead.isEmpty()) {
             return limits.apply(limit, input);
         }
-        Scalar leads = leads(contest.get(), reader);
+        Scalar leads = lead.get();
         long fewest = limit.offset() > 0 ? 0 : limit.count();
         if (leads.equals(Logic.truth(false))
                 && input.relation() instanceof Sort all
@@ -237,27 +262,28 @@ final class AbsentGroups {
     Relation under(Window window, Relation groups, ScalarReader reader) {
         String name = window.function().name();
         boolean isPlace = Figures.PLACES.contains(name);
-        if (!mayBeAmong(reader.input()) || reader.input().key().isUniqueOn(window.partition())) {
+        List<Scalar> arguments = window.function().arguments();
+        boolean listsKeys = (RowAggregates.EXTREMES.contains(name) || ScaleAggregates.LISTS.contains(name))
+                && !Neighbours.areUsedBy(window)
+                && arguments.stream().allMatch(argument -> isExact(argument, reader));
+        List<Scalar> decisive = new ArrayList<>(window.partition());
+        window.order().forEach(key -> decisive.add(key.value()));
+        decisive.addAll(listsKeys ? arguments : List.of());
+        if (!mayBeAmong(reader.input(), decisive) || reader.input().key().isUniqueOn(window.partition())) {
             return groups;
-        }
-        if (isPlace && isLedByKey(window.partition(), window.order(), reader)) {
-            scaling.note(Caveat.POSITIONS);
-        } else if ((RowAggregates.EXTREMES.contains(name) || ScaleAggregates.LISTS.contains(name))
-                && window.function().arguments().stream().allMatch(argument -> isExact(argument, reader))) {
-            scaling.noteUnscaled(name);
-        }
-        if (!isPlace && !Neighbours.areUsedBy(window)) {
+        } else if (listsKeys) {
+            return tested(groups, Logic.FALSE, 0);
+        } else if (!isPlace && !Neighbours.areUsedBy(window)) {
             return groups;
         }
         if (isPlace && !ScaleWindows.RANKS.contains(name)) {
             // A share of all the groups counts the absent ones too.
             throw Refusal.ABSENT_GROUP.error();
         }
-        Optional<SortKey> contest = figureIn(window.partition(), window.order(), reader);
-        if (contest.isPresent()) {
-            return isByCount(contest.get(), reader) ? groups : tested(groups, leads(contest.get(), reader), 0);
-        } else if (isPlace) {
-            return groups;
+        if (isPlace || figureIn(window.partition(), window.order(), reader).isPresent()) {
+            return leadIn(window.partition(), window.order(), reader)
+                    .map(leads -> tested(groups, leads, 0))
+                    .orElse(groups);
         }
         var windows = new Aggregates(scaling.variables());
         Scalar hasNoGap = Neighbours.haveNoGap(window, groups, windows::add).orElseThrow(Refusal.ABSENT_GROUP::error);
@@ -266,7 +292,7 @@ final class AbsentGroups {
 
     /** For the largest or the smallest of the groups' figures. */
     void checkExtreme(Scalar figure, boolean isLargest, ScalarReader reader) {
-        if (mayBeAmong(reader.input())
+        if (mayBeAmong(reader.input(), List.of(figure))
                 && isFigure(figure, reader)
                 && !(isLargest && isSize(figure, reader))
                 && !new Noise(reader.input().relation(), scaling).isModelled(figure)) {

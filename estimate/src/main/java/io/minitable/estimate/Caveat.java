@@ -9,7 +9,6 @@ public enum Caveat {
     RARE_GROUPS(
             "groups and values that are too rare to be sampled are missing, from listings and from aggregates of groups"),
     TOP_ROWS("these are the sample's first rows in this order: most of the table's true first rows are not sampled"),
-    FIRST_GROUPS("these are the first of the sampled groups: one that is too rare to be sampled may come before them"),
     SITES("these are the rows of the sampled sites: each of those is whole, and all other sites are missing"),
     SITE_TOTALS(
             "a total or an average over sampled sites lacks most of the largest sites, and can be far off; see minitable_low() and minitable_high()"),

@@ -39,7 +39,7 @@ record CheckJoins(Estimator estimator) {
                 && isLateral(join)
                 && second.support() != null) {
             // Each row is given the estimates of a group of its own.
-            Lineage rows = joined(join, first, second);
+            Lineage rows = joined(join, first, second, first, second);
             return rows.with(ThinGroups.filled(
                             Probe.Test.FILLED, rows.relation(), Numbers.orZero(second.support()), Scalars.integer(1)))
                     .withoutSupport();
@@ -53,7 +53,7 @@ record CheckJoins(Estimator estimator) {
         Lineage matched = matched(second, first, join.kind().keepsRight());
         Lineage right = left.support() == null && !left.shape().isRows() ? matched : matched.withoutSupport();
         left = right.shape().isRows() ? left.withoutSupport() : left;
-        return joined(join, left, right);
+        return joined(join, left, right, first, second);
     }
 
     private static boolean isLateral(Join join) {
@@ -75,7 +75,8 @@ record CheckJoins(Estimator estimator) {
         };
     }
 
-    private Lineage joined(Join join, Lineage left, Lineage right) {
+    /** The last two are the sides as they came, before they were doubted or lost their supports. */
+    private Lineage joined(Join join, Lineage left, Lineage right, Lineage first, Lineage second) {
         List<Scalar> conditions = Scalars.conjuncts(join.condition());
         boolean isOnKey = left.key().isEquatedWith(right.key(), conditions);
         boolean isLateral = isLateral(join);
@@ -99,12 +100,7 @@ record CheckJoins(Estimator estimator) {
                         left.support() == null ? right.support() : left.support())
                 .withMeanings(isLateral && !left.key().isUniqueOn(List.of()) ? perGroup(right) : right.meanings());
         ScalarReader reader = estimator.reader(joined).picking(conditions);
-        estimator.scaling().absentGroups().checkConditions(conditions, reader);
-        if ((join.kind() == JoinKind.LEFT && left.shape() == Shape.COMPLETE)
-                || (join.kind() == JoinKind.RIGHT && right.shape() == Shape.COMPLETE)) {
-            // An absent group leaves a blank in its row, which is judged there.
-            estimator.scaling().absentGroups().noteNoneAmong(joined);
-        }
+        estimator.scaling().absentGroups().checkJoin(join, first, second, reader);
         List<Read> parts = conditions.stream().map(reader::readCondition).toList();
         List<Scalar> census =
                 new CheckDecisions(reader).censusOf(conditions, () -> pairs(left, right, conditions, reader));
@@ -257,7 +253,7 @@ record CheckJoins(Estimator estimator) {
     }
 
     /** Only one group has NULL as its key, so {@code IS NOT DISTINCT FROM} finds one at most, as {@code =} does. */
-    private static Scalar strict(Scalar test) {
+    static Scalar strict(Scalar test) {
         return test instanceof Scalar.Call negation
                         && negation.name().equals("not")
                         && negation.arguments().getFirst() instanceof Scalar.Call differs

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
  * @param relation after the query's own columns it may have the sampled rows of each row's group, and then the fewest that one of the row's figures {@linkplain Support rests on}
  * @param hasSupport whether it has the first of those
  * @param mayLackRows whether the source may give rows that the sample does not
- * @param listsSampledRows whether it lists rows, sites or distinct values of a sample, and so only a part of the source's
+ * @param anyRowsWanted how many rows it must give, if {@linkplain PartialAnswers#anyRowsWanted any so many} will do
  * @param estimatedColumns the positions of the columns that have a sampling error, unlike keys, ranks and the sample's own extremes
  * @param listsBareTotals whether it lists groups with scaled totals and no bounds, which {@link LoneGroups} must not mostly be, and no probe sees to that
  * @param seriesLabels the columns that tell its series apart, if its groups are spans of time
@@ -43,7 +44,7 @@ public record Estimates(
         Relation relation,
         boolean hasSupport,
         boolean mayLackRows,
-        boolean listsSampledRows,
+        OptionalLong anyRowsWanted,
         Set<Integer> estimatedColumns,
         boolean listsBareTotals,
         Optional<List<Integer>> seriesLabels,
@@ -85,7 +86,7 @@ public record Estimates(
         return List.of(
                 hasSupport,
                 mayLackRows,
-                listsSampledRows,
+                anyRowsWanted,
                 estimatedColumns,
                 listsBareTotals,
                 seriesLabels,
@@ -117,6 +118,7 @@ public record Estimates(
             result = result.with(rounded(result.relation(), variables));
         }
         Relation listed = listed(result, query.columns(), scaling);
+        PartialAnswers.checkLists(query, result, scaling);
         Relation supported = new Support(scaling)
                 .addedTo(
                         new Extrapolation(variables).apply(listed),
@@ -132,7 +134,7 @@ public record Estimates(
                 new FollowTails(inquiry, variables).apply(relation),
                 result.support() != null,
                 result.shape() != Shape.COMPLETE,
-                result.shape().isRows() || (result.shape() != Shape.COMPLETE && passesRows(query, isSampled)),
+                PartialAnswers.anyRowsWanted(query),
                 estimatedColumns(result, query.columns()),
                 scaling.hasBareTotals(result) && !LoneGroups.areProbed(result),
                 LoneGroups.seriesLabels(result, query.columns().size(), scaling),
@@ -145,15 +147,6 @@ public record Estimates(
                 inquiry,
                 split,
                 scaling.sampledTogether());
-    }
-
-    /** Whether sampled rows come out without having been aggregated. */
-    private static boolean passesRows(Relation rows, Predicate<Scan> isSampled) {
-        return switch (rows) {
-            case Scan scan -> isSampled.test(scan);
-            case Relation.Aggregation groups when !groups.aggregates().isEmpty() -> false;
-            default -> rows.inputs().stream().anyMatch(input -> passesRows(input, isSampled));
-        };
     }
 
     private static Set<Integer> estimatedColumns(Lineage result, List<Variable> columns) {

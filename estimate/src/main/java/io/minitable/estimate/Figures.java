@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -103,6 +104,10 @@ final class Figures {
     /** Makes known a column that the query has gained. */
     void define(Binding column) {
         definitions.put(column.variable(), column.value());
+    }
+
+    Optional<Scalar> definitionOf(Variable column) {
+        return Optional.ofNullable(definitions.get(column));
     }
 
     /** Whether the aggregate gives the value of one of its rows. */

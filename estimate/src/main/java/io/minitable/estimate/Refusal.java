@@ -47,6 +47,12 @@ public enum Refusal {
     ABSENT_GROUP(
             "a group that is too rare to be sampled could be the first, meet the condition, or be another's neighbour",
             "Drop the rare groups first, as by HAVING count(*) >= 10000, give the query a fixed rate"),
+    PARTIAL_LIST(
+            "a sample has only a part of the rows or values that the query lists",
+            "Aggregate them, use LIMIT without ORDER BY, restrict the primary key, allow large scans, give the query a fixed rate"),
+    PARTIAL_EXTREME(
+            "a sample's minimum or maximum may not be the table's",
+            "Use a percentile, restrict the primary key, allow large scans, give the query a fixed rate"),
     NO_WITNESS(
             "no sampled row matches, and a sample cannot tell that none exists",
             "List the count with minitable_high(count(...)), use a larger sample"),

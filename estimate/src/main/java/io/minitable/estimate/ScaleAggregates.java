@@ -269,7 +269,16 @@ final class ScaleAggregates {
                             binding.variable(),
                             expression -> ofRows.isFixedWith(expression, binding.variable(), written));
         }
-        return new Read(result.scalar(), result.meaning().perGroup(isExact && operands.isPerGroup()));
+        boolean mayLackExtreme = RowAggregates.EXTREMES.contains(written.name())
+                && (isOfRows
+                        || (mergesRows
+                                && !operands.kind().isEstimate()
+                                && scaling.absentGroups().mayBeAmong(input, written.children())));
+        return new Read(
+                mayLackExtreme
+                        ? PartialAnswers.checkedExtreme(binding.variable(), result.scalar(), scaling)
+                        : result.scalar(),
+                result.meaning().perGroup(isExact && operands.isPerGroup()));
     }
 
     /** Whether an estimate decides which rows count, or for how much. No bound allows for that estimate's own error. */

@@ -48,7 +48,7 @@ final class Scaling {
     private final Set<Variable> uniform = new HashSet<>();
 
     private final NullsInLists nullsInLists = new NullsInLists();
-    private final AbsentGroups absentGroups = new AbsentGroups(this);
+    private final GroupOrigins origins = new GroupOrigins(this);
     private final Kinds kinds;
     private final Borrowed borrowed;
     private boolean addsTotals;
@@ -70,7 +70,16 @@ final class Scaling {
     }
 
     AbsentGroups absentGroups() {
-        return absentGroups;
+        return new AbsentGroups(this, origins);
+    }
+
+    GroupOrigins origins() {
+        return origins;
+    }
+
+    /** Whether the automatic rate is trying a sample that lacks rows. Its answer must be right without any notice. */
+    boolean isJudged() {
+        return inquiry.isGauged() && !rate.isWhole();
     }
 
     NullsInLists nullsInLists() {
@@ -135,6 +144,7 @@ final class Scaling {
 
     Lineage remember(Lineage lineage) {
         lineages.put(lineage.relation(), lineage);
+        origins.note(lineage);
         return lineage;
     }
 

@@ -234,7 +234,6 @@ class AbsentFiguresTest {
     }
 
     @Test
-    @KnownBug(value = "a join's left floor passes for the right side's", failsWith = "the least of the finer groups")
     void aFloorCountsOnlyForItsOwnSideOfAJoin() throws SQLException {
         assertThat(
                         noticeOf(
@@ -244,7 +243,6 @@ class AbsentFiguresTest {
     }
 
     @Test
-    @KnownBug(value = "a calendar hides that groups may be absent", failsWith = "the last key with rows")
     void theLastKeyWithRowsMayBeAbsentBesideACalendar() throws SQLException {
         assertThat(
                         noticeOf(

@@ -95,7 +95,8 @@ class AutomaticRateTest {
             for (int repeat = 0; repeat < 2; repeat++) {
                 analyst.assertFails(RARE, "0A000", "no sample meets minitable.max_error, 5%: the least error is ");
                 analyst.assertFails(distinctSum, "0A000", "distinct values");
-                assertThat(rateOf(analyst, "SELECT max(id + 1) FROM numbers")).isEqualTo("10%");
+                analyst.assertFails("SELECT max(id + weight) FROM numbers", "0A000", "minimum or maximum");
+                assertThat(analyst.number("SELECT max(kind) FROM numbers")).isEqualTo(6);
             }
 
             analyst.run(ALLOW);
@@ -326,13 +327,12 @@ class AutomaticRateTest {
     }
 
     @Test
-    void aSamplesRowsAreListedWithAWarning() throws SQLException {
+    void aSamplesRowsAreNotListedForTheTables() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
             for (String listed : List.of("*", "DISTINCT id / 10", "id, (SELECT count(*) FROM numbers)")) {
                 String listing = "SELECT " + listed + " FROM numbers WHERE weight = 3";
 
-                assertThat(rateOf(analyst, listing)).isEqualTo("10%");
-                assertThat(analyst.notices()).anyMatch(notice -> notice.contains("only the rows of the 10% sample"));
+                analyst.assertFails(listing, "0A000", "only a part of the rows");
             }
         }
     }
@@ -566,12 +566,10 @@ class AutomaticRateTest {
     }
 
     @Test
-    void theFirstGroupsByKeyHaveANoticeWhereTheSourceIsRefused() throws SQLException {
+    void theFirstGroupsByKeyAreRefusedUnlessTheLimitCutsNothing() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
-            assertThat(rateOf(analyst, BY_KIND + " LIMIT 7")).isEqualTo("10%");
-            assertThat(analyst.notices()).anyMatch(notice -> notice.contains("first of the sampled groups"));
-            analyst.run(BY_KIND + " LIMIT 8");
-            assertThat(analyst.notices()).noneMatch(notice -> notice.contains("first of the sampled groups"));
+            analyst.assertFails(BY_KIND + " LIMIT 7", "0A000", "too rare to be sampled");
+            assertThat(rateOf(analyst, BY_KIND + " LIMIT 8")).isEqualTo("10%");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import com.google.common.primitives.Ints;
 import io.minitable.estimate.Caveat;
 import io.minitable.estimate.Estimates;
 import io.minitable.estimate.KeySurvey.Verdict;
@@ -111,6 +112,11 @@ final class Answer implements QueryResult {
     boolean computeAll() {
         readAhead(Integer.MAX_VALUE, Long.MAX_VALUE);
         return isExhausted;
+    }
+
+    /** Computes at least so many, if there are that many and there is room for them. */
+    void computeAtLeast(long rows) {
+        readAhead(Ints.saturatedCast(rows), Long.MAX_VALUE);
     }
 
     private void readAhead(int mostRows, long mostBytes) {

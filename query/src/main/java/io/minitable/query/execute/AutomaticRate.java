@@ -10,6 +10,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Caveat;
 import io.minitable.estimate.GaugedQuery;
+import io.minitable.estimate.PartialAnswers;
 import io.minitable.query.execute.RateChoices.Answerer;
 import io.minitable.query.execute.RateChoices.Choice;
 import io.minitable.query.fetch.ScanTooLarge;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>Samples are asked the {@link GaugedQuery}, so the rows that are judged are the rows that are sent. {@link RateChoices} only let a
- * query skip reads that were in vain before.
+ * query skip reads that were in vain before. What is no estimate is {@linkplain PartialAnswers exact or refused}.
  */
 final class AutomaticRate {
     private final Reads reads;
@@ -50,7 +53,9 @@ final class AutomaticRate {
     /** What is chosen at a fixed watermark says little of the present. */
     private final boolean isOfPresent;
 
-    private boolean mayReadSource;
+    /** Null until the source is found to be out of this query's reach. */
+    private SourceBackoff.@Nullable Cause withoutSource;
+
     private boolean hasTestedKeys;
     private boolean hasAskedSource;
 
@@ -74,9 +79,7 @@ final class AutomaticRate {
 
     private record Accepted(Answer answer) implements Outcome {}
 
-    /** @param needsAllRows whether no larger sample would do either, short of 100% */
-    private record Rejected(MinitableException refusal, boolean needsAllRows, boolean wouldDoAsLastResort)
-            implements Outcome {}
+    private record Rejected(MinitableException refusal, boolean wouldDoAsLastResort) implements Outcome {}
 
     /** The rates that were declared for these tables and that all of them have, smallest first. A ceiling stands in for those above it. */
     static List<Rate> ratesOf(List<Table.Stored> sampled, Catalog catalog, @Nullable Rate ceiling) {
@@ -121,7 +124,7 @@ final class AutomaticRate {
         this.context = context;
         this.maxError = auto.maxError().fraction().doubleValue();
         this.isOfPresent = context.fixedWatermark().isEmpty();
-        this.mayReadSource = auto.ceiling() == null;
+        this.withoutSource = auto.ceiling() == null ? null : SourceBackoff.Cause.NOT_ALLOWED;
     }
 
     /** What has answered the query last, or else the sample that it would try first. Empty for the source. */
@@ -156,7 +159,7 @@ final class AutomaticRate {
                 throw failure;
             }
             // Nothing is learnt, so the panel goes back to its sample as soon as that can be read.
-            return unlessRefused(this::readSource).orElseThrow(() -> failure);
+            return readSource().orElseThrow(() -> failure);
         }
     }
 
@@ -165,15 +168,14 @@ final class AutomaticRate {
         List<Rate> ready = reads.ready(key.rates());
         // If no sample is ready, a read of one says so in the usual way.
         Rate largest = ready.isEmpty() ? first : ready.getLast();
-        boolean needsAllRows = gauged.get().gauges().isEmpty() && !Precision.wantsAnyRows(query.relation());
+        boolean needsAllRows = gauged.get().gauges().isEmpty()
+                && PartialAnswers.anyRowsWanted(query.relation()).isEmpty();
         for (Rate rate : ready) {
-            if (!needsAllRows && rate.compareTo(first) >= 0 && !rate.equals(largest)) {
-                switch (read(rate, false)) {
-                    case Accepted(Answer answer) -> {
-                        return answer;
-                    }
-                    case Rejected rejected -> needsAllRows = rejected.needsAllRows;
-                }
+            if (!needsAllRows
+                    && rate.compareTo(first) >= 0
+                    && !rate.equals(largest)
+                    && read(rate, false) instanceof Accepted(Answer answer)) {
+                return answer;
             }
         }
         boolean isSourceFirst = ready.isEmpty() || (needsAllRows && !largest.isWhole());
@@ -191,7 +193,9 @@ final class AutomaticRate {
                         return fromLargest(rate);
                     }
                     keep(key, new Choice(rate, Answerer.SAMPLES));
-                    throw rejected.refusal;
+                    throw withoutSource == SourceBackoff.Cause.TOO_SLOW
+                            ? RateRefusals.sourceTooSlow(rejected.refusal)
+                            : rejected.refusal;
                 });
         };
     }
@@ -202,75 +206,72 @@ final class AutomaticRate {
             answer = reads.sample(
                     rate.isWhole() ? query : gauged.get().query(),
                     context.trying(rate).withoutOpenPin());
-            Precision precision =
-                    rate.isWhole() ? Precision.EXACT : Precision.of(query.relation(), gauged.get(), answer);
-            boolean omitsRows = precision.isLacking() && answer.estimates().listsSampledRows();
-            boolean wouldSavePart = auto.isSaved() && omitsRows;
-            boolean wouldDo = precision.headlineError() <= maxError && !wouldSavePart;
-            if (isLastResort ? wouldDo : (precision.error() <= maxError && !precision.isLacking())) {
-                return new Accepted(accept(answer, rate, precision, omitsRows));
+            Outcome outcome = judge(answer, rate, isLastResort);
+            if (outcome instanceof Rejected) {
+                answer.close();
             }
-            answer.close();
-            return new Rejected(
-                    wouldSavePart ? RateRefusals.partOfRows(auto, rate) : RateRefusals.tooRough(auto, rate, precision),
-                    precision.kind() == Precision.Kind.PARTIAL,
-                    wouldDo);
+            return outcome;
         } catch (MinitableException failure) {
             if (answer != null) {
                 answer.close();
             }
             // A divisor may be zero on a sample alone.
             if (failure.state().isDataException() && !rate.isWhole()) {
-                return new Rejected(RateRefusals.failed(auto, rate, failure), false, false);
+                return new Rejected(RateRefusals.failed(auto, rate, failure), false);
             } else if (failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
-                return new Rejected(failure, false, false);
+                return new Rejected(failure, false);
             }
             throw failure;
         }
     }
 
-    /** Only an answer that is accepted fixes the watermark of its block. */
-    private Answer accept(Answer answer, Rate rate, Precision precision, boolean omitsRows) {
-        answer.showOnly(query.relation().columns().size());
-        if (!gauged.get().showsBounds()) {
-            answer.withhold(Caveat.OUTLIERS);
+    private Outcome judge(Answer answer, Rate rate, boolean isLastResort) {
+        OptionalLong wanted = answer.estimates().anyRowsWanted();
+        if (wanted.isPresent()) {
+            answer.computeAtLeast(wanted.getAsLong());
+            return answer.rowsAhead() >= wanted.getAsLong()
+                            || rate.isWhole()
+                            || !answer.estimates().mayLackRows()
+                    ? accept(answer)
+                    : new Rejected(RateRefusals.tooFewRows(auto, rate, answer.rowsAhead()), false);
         }
-        if (!precision.isLacking()) {
-            answer.withhold(Caveat.FIRST_GROUPS);
+        Precision precision = rate.isWhole() ? Precision.EXACT : Precision.of(gauged.get(), answer);
+        boolean wouldDo = precision.headlineError() <= maxError;
+        if (!(isLastResort ? wouldDo : precision.error() <= maxError)) {
+            return new Rejected(RateRefusals.tooRough(auto, rate, precision), wouldDo);
         }
         if (precision.errorOfAll() > maxError) {
             answer.note(
                     "only the leading figures meet minitable.max_error by their own size, and smaller counts and sums by the size of those; see minitable_low() and minitable_high()");
         }
-        if (precision.kind() == Precision.Kind.MEASURED
-                && !rate.isWhole()
+        if (!rate.isWhole()
                 && answer.estimates().mayLackRows()
                 && !gauged.get().gauges().stream().allMatch(GaugedQuery.Gauge::isTotal)) {
             answer.note(
                     "groups that are too rare to be sampled are missing, however large their means, ratios or percentiles may be");
         }
-        if (omitsRows) {
-            answer.warn("these are only the rows of the %s sample, since the source is too large or too slow to read"
-                    .formatted(rate));
-        }
-        if (precision.kind() != Precision.Kind.FILLED) {
-            var choice = new Choice(
-                    precision.isLacking()
-                            ? rate
-                            : RateChoices.worthTrying(key.rates(), rate, precision.error(), maxError),
-                    Answerer.SAMPLES);
-            keep(key, choice);
-            if (!precision.isLacking()) {
-                keep(kin.get(), choice);
-            }
+        var choice =
+                new Choice(RateChoices.worthTrying(key.rates(), rate, precision.error(), maxError), Answerer.SAMPLES);
+        keep(key, choice);
+        keep(kin.get(), choice);
+        return accept(answer);
+    }
+
+    /** Only an answer that is accepted fixes the watermark of its block. Its extremes are the source's. */
+    private Accepted accept(Answer answer) {
+        answer.showOnly(query.relation().columns().size());
+        answer.withhold(Caveat.EXTREMES);
+        answer.withhold(Caveat.EVERY);
+        if (!gauged.get().showsBounds()) {
+            answer.withhold(Caveat.OUTLIERS);
         }
         answer.watermark().ifPresent(context::pinAt);
-        return answer;
+        return new Accepted(answer);
     }
 
     private boolean isNarrow() {
         hasTestedKeys = true;
-        return unlessRefused(this::areKeysFew).orElse(false);
+        return unlessRefused(_ -> areKeysFew()).orElse(false);
     }
 
     /** The test may have to ask the tablet servers. If they are busy, a panel that a sample could answer does not wait for them. */
@@ -293,16 +294,21 @@ final class AutomaticRate {
         }
     }
 
-    private Answer readSource() {
-        if (!hasTestedKeys && lastAnswerer() == Answerer.SAMPLES) {
-            boolean _ = areKeysFew();
-        }
-        hasAskedSource = true;
-        return reads.source();
+    private Optional<Answer> readSource() {
+        return unlessRefused(attempt -> {
+            if (!hasTestedKeys && lastAnswerer() == Answerer.SAMPLES) {
+                boolean _ = areKeysFew();
+            }
+            hasAskedSource = true;
+            attempt.beginsToScan();
+            Answer answer = reads.source();
+            attempt.succeeded();
+            return answer;
+        });
     }
 
     private Optional<Answer> fromSource(Answerer answerer) {
-        Optional<Answer> answer = unlessRefused(this::readSource);
+        Optional<Answer> answer = readSource();
         Rate next = answerer == Answerer.FEW_KEYS
                 ? key.rates().getFirst()
                 : key.rates().getLast();
@@ -310,28 +316,33 @@ final class AutomaticRate {
         return answer;
     }
 
-    /** A sample can stand in for the source's figures, but not for its rows, so a query without figures asks each time. */
     private boolean isSourceWorthAsking() {
-        mayReadSource &= !choices.isWithoutSource(key) || gauged.get().gauges().isEmpty();
-        return mayReadSource;
+        if (withoutSource == null) {
+            withoutSource = choices.source().pauseOf(key).orElse(null);
+        }
+        return withoutSource == null;
     }
 
     /**
      * The source is refused if it is too large for the user, too slow for the staleness limit, or has changed since a fixed watermark. What is
      * saved must not depend on how busy the servers are, so there a slow source is an error.
      */
-    private <T> Optional<T> unlessRefused(Supplier<T> source) {
+    private <T> Optional<T> unlessRefused(Function<SourceBackoff.Attempt, T> source) {
+        SourceBackoff.Attempt attempt = choices.source().new Attempt(key);
         try {
-            return isSourceWorthAsking() ? Optional.of(source.get()) : Optional.empty();
+            return isSourceWorthAsking() ? Optional.of(source.apply(attempt)) : Optional.empty();
         } catch (MinitableException failure) {
             boolean hasChanged = failure.is(SqlState.NOT_IN_PREREQUISITE_STATE) && !isOfPresent;
             boolean isSlow = failure instanceof Freshness.Outlasted && !auto.isSaved();
             if (!hasChanged && !isSlow && !(failure instanceof ScanTooLarge)) {
                 throw failure;
             }
-            mayReadSource = false;
+            SourceBackoff.Cause cause = isSlow ? SourceBackoff.Cause.TOO_SLOW : SourceBackoff.Cause.NOT_ALLOWED;
+            withoutSource = cause;
             if (mayLearn()) {
-                choices.noteWithoutSource(key);
+                // A table does not shrink soon, and a sample may well stand in for its figures meanwhile.
+                boolean isLasting = !isSlow && !gauged.get().gauges().isEmpty();
+                attempt.failed(cause, isLasting ? SourceBackoff.LONGEST_PAUSE : Duration.ZERO);
             }
             return Optional.empty();
         }

@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Rate;
@@ -67,7 +68,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final PlanCache planCache;
     private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
     private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
-    private final RateChoices choices = new RateChoices();
+    private final RateChoices choices = new RateChoices(Ticker.systemTicker());
     private final VainLookups vainLookups = new VainLookups();
     private final SampleChoice sampleChoice = new SampleChoice();
     private final ConstantFolder constants = new ConstantFolder();

@@ -5,18 +5,8 @@ import io.minitable.estimate.Estimates;
 import io.minitable.estimate.GaugedQuery;
 import io.minitable.estimate.LoneGroups;
 import io.minitable.estimate.Refusal;
-import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Conditions;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Relation.Limit;
-import io.minitable.sql.tree.Relation.Project;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,33 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param obstacle why there may be no interval, if that is known
  */
 record Precision(
-        Kind kind,
         double errorOfAll,
         double error,
         double headlineError,
         @Nullable String obstacle) {
-    static final Precision EXACT = new Precision(Kind.MEASURED, 0, null);
+    static final Precision EXACT = new Precision(0, 0, 0, null);
 
-    private static final Set<Caveat> OF_PARTIAL_ANSWERS = EnumSet.of(
-            Caveat.EXTREMES, Caveat.EVERY, Caveat.LIST, Caveat.RARE_GROUPS, Caveat.TOP_ROWS, Caveat.POSITIONS);
-
-    enum Kind {
-        /** The error says all. */
-        MEASURED,
-        /** The query asks for any so many rows, and has them. */
-        FILLED,
-        /** It has too few rows for that, or none, and a larger sample may have more. */
-        SHORT,
-        /** Some of it is no estimate, and depends on rows that any sample lacks, as a listing or a maximum does. */
-        PARTIAL
+    private static Precision unbounded(String obstacle) {
+        return new Precision(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, obstacle);
     }
 
-    private Precision(Kind kind, double error, @Nullable String obstacle) {
-        this(kind, error, error, error, obstacle);
-    }
-
-    /** Reads the gauges of an answer to the query, and leaves it all its rows. */
-    static Precision of(Relation query, GaugedQuery gauged, Answer answer) {
+    /** Reads the gauges of an answer, and leaves it all its rows. Groups without any figure are a list, and are refused. */
+    static Precision of(GaugedQuery gauged, Answer answer) {
         Estimates estimates = answer.estimates();
         // Bounds lift this refusal, but only those that the analyst sees should.
         if (estimates.hasSupport()
@@ -70,16 +45,10 @@ record Precision(
         for (GaugedQuery.Gauge gauge : gauged.gauges()) {
             if (!estimates.estimatedColumns().contains(gauged.positionOf(gauge.value()))) {
                 continue;
-            } else if (answer.rowsAhead() == 0 && !Trees.contains(query, Precision::asksForNoRows)) {
-                return new Precision(
-                        Kind.SHORT,
-                        Double.POSITIVE_INFINITY,
-                        "the answer is empty, and a sample cannot tell that the source's is");
+            } else if (answer.rowsAhead() == 0) {
+                return unbounded("the answer is empty, and a sample cannot tell that the source's is");
             } else if (!answer.computeAll()) {
-                return new Precision(
-                        Kind.MEASURED,
-                        Double.POSITIVE_INFINITY,
-                        "the answer has too many rows to be judged; add a LIMIT");
+                return unbounded("the answer has too many rows to be judged; add a LIMIT");
             }
             var errors = new FigureErrors(gauge.isTotal());
             answer.forEachAhead(gauged.positionOf(gauge.value()), gauged.positionOf(gauge.margin()), errors::add);
@@ -87,19 +56,10 @@ record Precision(
                 columns.add(errors);
             }
         }
-        OptionalLong wanted = anyRowsWanted(query);
-        Kind kind;
-        if (wanted.isPresent() || answer.rowsAhead() == 0) {
-            kind = answer.rowsAhead() >= wanted.orElse(1) ? Kind.FILLED : Kind.SHORT;
-        } else {
-            boolean isPartial = columns.isEmpty()
-                    || estimates.listsSampledRows()
-                    || !Collections.disjoint(estimates.caveats(), OF_PARTIAL_ANSWERS)
-                    || (estimates.caveats().contains(Caveat.FIRST_GROUPS) && !cutsNothing(query, answer.rowsAhead()));
-            kind = isPartial ? Kind.PARTIAL : Kind.MEASURED;
+        if (columns.isEmpty() && estimates.mayLackRows()) {
+            throw Refusal.PARTIAL_LIST.error();
         }
         return new Precision(
-                kind,
                 worst(columns, FigureErrors::ofAll),
                 worst(columns, FigureErrors::ofLarge),
                 worst(columns, FigureErrors::ofHeadline),
@@ -110,54 +70,7 @@ record Precision(
                         .orElse(null));
     }
 
-    /** Whether the query's only limit is on its answer, and has room for more than these rows. */
-    private static boolean cutsNothing(Relation query, int rows) {
-        Relation last = query;
-        while (last instanceof Project project) {
-            last = project.input();
-        }
-        return last instanceof Limit limit
-                && limit.offset() == 0
-                && rows < limit.count()
-                && Trees.operators(query).stream()
-                                .filter(Limit.class::isInstance)
-                                .count()
-                        == 1;
-    }
-
-    /** Tools do that to learn a query's columns. */
-    private static boolean asksForNoRows(Relation operator) {
-        return (operator instanceof Limit limit && limit.count() == 0)
-                || (operator instanceof Relation.Filter filter
-                        && Scalars.conjuncts(filter.condition()).stream().anyMatch(Conditions::neverHolds));
-    }
-
     private static double worst(List<FigureErrors> columns, ToDoubleFunction<FigureErrors> error) {
         return columns.stream().mapToDouble(error).max().orElse(0);
-    }
-
-    static boolean wantsAnyRows(Relation query) {
-        return anyRowsWanted(query).isPresent();
-    }
-
-    /** The {@code n} of {@code SELECT … FROM t WHERE … LIMIT n}, if no subquery reads a table. */
-    private static OptionalLong anyRowsWanted(Relation query) {
-        return switch (query) {
-            case Project project when Trees.scans(project).size() == 1 -> anyRowsWanted(project.input());
-            case Limit(Relation rows, long count, long offset)
-            when offset == 0
-                    && Trees.scans(rows).size() == 1
-                    && !Trees.contains(
-                            rows,
-                            operator -> !(operator instanceof Project
-                                    || operator instanceof Relation.Filter
-                                    || operator instanceof Relation.Scan)) -> OptionalLong.of(count);
-            default -> OptionalLong.empty();
-        };
-    }
-
-    /** Whether the source would give rows or values that the answer lacks, whatever its error. */
-    boolean isLacking() {
-        return kind == Kind.SHORT || kind == Kind.PARTIAL;
     }
 }

@@ -1,13 +1,12 @@
 package io.minitable.query.execute;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * What a gateway's {@link AutomaticRate} has learnt from earlier queries: which read to try first. It holds no precision, so no answer can
@@ -19,8 +18,12 @@ final class RateChoices {
     /** A smaller sample is tried again only if its error should be this far within the limit, so that a panel does not flap. */
     private static final double ROOM_TO_STEP_DOWN = 0.75;
 
-    private final Map<Key, Choice> choices = lasting(Duration.ofMinutes(30));
-    private final Set<Key> withoutSource = Collections.newSetFromMap(lasting(Duration.ofMinutes(5)));
+    private final Map<Key, Choice> choices = CacheBuilder.newBuilder()
+            .maximumSize(MAX_SHAPES)
+            .expireAfterWrite(Duration.ofMinutes(30))
+            .<Key, Choice>build()
+            .asMap();
+    private final SourceBackoff source;
 
     /**
      * A {@link QueryShape} or its {@linkplain QueryShape#kin kin}, by hash, and the settings that bear on a choice.
@@ -52,12 +55,8 @@ final class RateChoices {
     /** @param rate the sample to try first */
     record Choice(Rate rate, Answerer answerer) {}
 
-    private static <V> Map<Key, V> lasting(Duration time) {
-        return CacheBuilder.newBuilder()
-                .maximumSize(MAX_SHAPES)
-                .expireAfterWrite(time)
-                .<Key, V>build()
-                .asMap();
+    RateChoices(Ticker ticker) {
+        this.source = new SourceBackoff(ticker);
     }
 
     Optional<Choice> of(Key key) {
@@ -71,13 +70,8 @@ final class RateChoices {
         }
     }
 
-    /** Whether the source has lately been too large or too slow for the shape. */
-    boolean isWithoutSource(Key key) {
-        return withoutSource.contains(key);
-    }
-
-    void noteWithoutSource(Key key) {
-        withoutSource.add(key);
+    SourceBackoff source() {
+        return source;
     }
 
     /** The smallest of the rates that is worth a try, after one of them has given this error. */

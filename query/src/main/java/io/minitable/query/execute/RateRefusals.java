@@ -36,10 +36,18 @@ final class RateRefusals {
                 (error <= 1 ? "SET minitable.max_error = '" + percent + "', use " : "Use ") + hint);
     }
 
-    static MinitableException partOfRows(ReadSettings.Auto auto, Rate rate) {
+    /** The samples' refusal comes second, since the source would have answered. */
+    static MinitableException sourceTooSlow(MinitableException ofSamples) {
         return SqlState.FEATURE_NOT_SUPPORTED.error(
-                "the source cannot be read, and a sample would save only a part of the rows",
-                "Save aggregates, %sor SET minitable.sample = '%s' to save that sample's rows."
+                "the source has not answered within minitable.max_staleness, and " + ofSamples.getMessage(),
+                "Ask again, raise minitable.max_staleness, or SET minitable.sample = 'off'.");
+    }
+
+    static MinitableException tooFewRows(ReadSettings.Auto auto, Rate rate, int rows) {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "the largest sample, %s, gives %d rows, fewer than the LIMIT, and the source may have more"
+                        .formatted(rate, rows),
+                "Lower the LIMIT, %sor SET minitable.sample = '%s' to get that sample's rows."
                         .formatted(waysToSource(auto), rate));
     }
 

@@ -152,14 +152,8 @@ final class SampleChoice {
         };
         BoundQuery mixed = planned.apply(Extent.WHERE_BETTER);
         if (offer.settings.auto() != null) {
-            // Its trials measure each form's error. None would measure that of a list which lacks most sites.
-            return inTurn(
-                    List.of(
-                            () -> mixed,
-                            () -> planned.apply(Extent.WHOLE_AGGREGATIONS),
-                            () -> query,
-                            () -> offer.lacksRows() ? planned.apply(Extent.LISTINGS_TOO) : query),
-                    runner);
+            // Its trials measure each form's error. A list that lacks most sites would be refused.
+            return inTurn(List.of(() -> mixed, () -> planned.apply(Extent.WHOLE_AGGREGATIONS), () -> query), runner);
         }
         // Rows add up amounts better, where they are not refused. But they would extrapolate a distinct count instead.
         var attempt = new Attempt(shapeHash, offer.settings);

@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import io.minitable.core.Rate;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.scheduling.Requester;
@@ -52,7 +53,7 @@ class BusySourceTest extends OnCrawlTables {
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
         var automatic = new AutomaticRate(
                 new BusyCluster(),
-                new RateChoices(),
+                new RateChoices(Ticker.systemTicker()),
                 query,
                 QueryShape.of(query.relation()).shape(),
                 List.of(rate),

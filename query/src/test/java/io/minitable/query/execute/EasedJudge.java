@@ -14,8 +14,9 @@ enum EasedJudge {
     NO_TEST_OF_BIAS(
             "biased", "query.execute.FinalStep", "if (refusal.isPresent() && query.isExact()) {", "if (true) {"),
     TWICE_MAX_ERROR("panels", "query.execute.AutomaticRate", "this.maxError =", "this.maxError = 2 *"),
-    NO_THOUGHT_OF_ABSENT_GROUPS(
-            "panels", "estimate.AbsentGroups", "return scaling.inquiry().isGauged()", "return false");
+    NO_THOUGHT_OF_ABSENT_GROUPS("panels", "estimate.AbsentGroups", "return scaling.isJudged() &&", "return false &&"),
+    A_SAMPLES_MAXIMUM_FOR_THE_TABLES(
+            "panels", "estimate.PartialAnswers", "if (!scaling.isJudged() ||", "if (scaling != null ||");
 
     /** The section of the gate that catches it. */
     final String section;

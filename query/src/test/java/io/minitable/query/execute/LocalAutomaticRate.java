@@ -1,14 +1,31 @@
 package io.minitable.query.execute;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
 import io.minitable.core.Rate;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.scheduling.Requester;
 import io.minitable.sql.bind.BoundQuery;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The real {@link AutomaticRate} on {@link LocalTables}, for a user who may not read the source. */
-record LocalAutomaticRate(LocalTables tables, List<Rate> rates) implements AutomaticRate.Reads {
+/**
+ * The real {@link AutomaticRate} on {@link LocalTables}.
+ *
+ * @param exactRead stands for the source. It is null for a user who may not read that
+ */
+record LocalAutomaticRate(
+        LocalTables tables,
+        List<Rate> rates,
+        RateChoices choices,
+        @Nullable Supplier<Answer> exactRead) implements AutomaticRate.Reads {
     static final Rate MAX_ERROR = Rate.parse("5%");
+
+    LocalAutomaticRate(LocalTables tables, List<Rate> rates) {
+        this(tables, rates, new RateChoices(Ticker.systemTicker()), null);
+    }
 
     /** The caller closes the answer. */
     Answer answer(String sql) {
@@ -21,16 +38,11 @@ record LocalAutomaticRate(LocalTables tables, List<Rate> rates) implements Autom
                 defaults.minWatermark(),
                 defaults.readAt(),
                 false,
-                new ReadSettings.Auto(MAX_ERROR, rates.getLast()));
+                new ReadSettings.Auto(MAX_ERROR, exactRead == null ? rates.getLast() : null));
         var context =
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
         return new AutomaticRate(
-                        this,
-                        new RateChoices(),
-                        query,
-                        QueryShape.of(query.relation()).shape(),
-                        rates,
-                        context)
+                        this, choices, query, QueryShape.of(query.relation()).shape(), rates, context)
                 .answer();
     }
 
@@ -46,11 +58,11 @@ record LocalAutomaticRate(LocalTables tables, List<Rate> rates) implements Autom
 
     @Override
     public boolean isNarrow(QueryContext context) {
-        throw new AssertionError("a user with a ceiling never asks the source");
+        return false;
     }
 
     @Override
     public Answer source() {
-        throw new AssertionError("a user with a ceiling never reads the source");
+        return requireNonNull(exactRead).get();
     }
 }

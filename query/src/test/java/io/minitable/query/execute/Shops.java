@@ -2,6 +2,8 @@ package io.minitable.query.execute;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,12 +31,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shops {
     private static final int SALES = 120_000;
+    private static final List<Long> ON_LAST_DAY = List.of(77L, 60_077L);
     private static final List<List<Object>> VALUES = values();
 
     private Shops() {}
 
+    static int firstDrawWithoutLastDay(Rate rate) {
+        return IntStream.iterate(1, draw -> draw + 1)
+                .filter(draw -> ON_LAST_DAY.stream()
+                        .noneMatch(i ->
+                                rate.hashes().contains(Key.of(shiftOf(draw) + i).hash())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static long shiftOf(int draw) {
+        return (long) draw << 32;
+    }
+
     static LocalTables drawn(int draw, Path directory) {
-        long shift = (long) draw << 32;
+        long shift = shiftOf(draw);
         var tables = new LocalTables(directory);
         tables.surveyAt("10%");
         tables.keepLoadedParts();
@@ -85,7 +101,7 @@ final class Shops {
 
     private static List<Object> sale(long i, SplittableRandom random) {
         long shop = i / 20;
-        long day = i % 60_000 == 77 ? 6 : (long) (6 * Math.pow(random.nextDouble(), 1.15));
+        long day = ON_LAST_DAY.contains(i) ? 6 : (long) (6 * Math.pow(random.nextDouble(), 1.15));
         boolean isRare = i % 600 == 9;
         double returns = shop % 150 == 3 ? 1 : day == 2 ? 0.75 : 0.06;
         return List.of(

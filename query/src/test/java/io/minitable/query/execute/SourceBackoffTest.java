@@ -1,0 +1,82 @@
+package io.minitable.query.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import io.minitable.core.Rate;
+import io.minitable.query.execute.SourceBackoff.Cause;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SourceBackoffTest {
+    private static final RateChoices.Key PANEL = new RateChoices.Key(
+            1, false, List.of(), new ReadSettings.Auto(Rate.parse("5%"), null), false, Duration.ofSeconds(10));
+
+    private long seconds;
+
+    private final SourceBackoff backoff = new SourceBackoff(new Ticker() {
+        @Override
+        public long read() {
+            return Duration.ofSeconds(seconds).toNanos();
+        }
+    });
+
+    private SourceBackoff.Attempt scan() {
+        SourceBackoff.Attempt attempt = backoff.new Attempt(PANEL);
+        attempt.beginsToScan();
+        return attempt;
+    }
+
+    /** Lets a read be stopped after 10 s, and waits out the pause. */
+    private long pauseAfterASlowRead() {
+        SourceBackoff.Attempt attempt = scan();
+        seconds += 10;
+        attempt.failed(Cause.TOO_SLOW, Duration.ZERO);
+        return waitOut();
+    }
+
+    private long waitOut() {
+        long since = seconds;
+        while (backoff.pauseOf(PANEL).isPresent()) {
+            seconds++;
+        }
+        return seconds - since;
+    }
+
+    @Test
+    void oneSlowReadPausesNothingAndEachFurtherOneLonger() {
+        assertThat(Stream.generate(this::pauseAfterASlowRead).limit(5)).containsExactly(0L, 40L, 160L, 300L, 300L);
+    }
+
+    @Test
+    void readsThatOneSlowMomentStopsCountOnce() {
+        List<SourceBackoff.Attempt> together =
+                Stream.generate(this::scan).limit(20).toList();
+        seconds += 10;
+        together.forEach(attempt -> attempt.failed(Cause.TOO_SLOW, Duration.ZERO));
+
+        SourceBackoff.Attempt _ = scan();
+        assertThat(backoff.pauseOf(PANEL)).isEmpty();
+    }
+
+    @Test
+    void afterAPauseOneReadTriesForAllAndItsSuccessForgetsTheFailures() {
+        assertThat(Stream.generate(this::pauseAfterASlowRead).limit(2)).endsWith(40L);
+
+        SourceBackoff.Attempt trial = scan();
+        assertThat(backoff.pauseOf(PANEL)).contains(Cause.TOO_SLOW);
+        trial.succeeded();
+
+        assertThat(backoff.pauseOf(PANEL)).isEmpty();
+        assertThat(pauseAfterASlowRead()).isZero();
+    }
+
+    @Test
+    void aLastingRefusalPausesAtOnce() {
+        scan().failed(Cause.NOT_ALLOWED, SourceBackoff.LONGEST_PAUSE);
+
+        assertThat(waitOut()).isEqualTo(300);
+    }
+}
