@@ -318,26 +318,6 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         return Formula.HIDDEN.call(Side.HIGH, scaling.fraction(), inputs);
     }
 
-    /** What the sites that a sample of rows shows to be larger than any sampled one add to a sum, or to the sum behind a mean. */
-    Optional<Scalar> ofLargerSites(Aggregate amounts) {
-        // Beyond a window or a second grouping, a large site may count for no more than a small one.
-        boolean growsWithRows = Trees.operators(rows).stream()
-                        .filter(operator ->
-                                operator instanceof Relation.Aggregation || operator instanceof Relation.Windowing)
-                        .count()
-                == 1;
-        if (!growsWithRows || !isOfWholeSites(growthOf(amounts).above()) || !haveRowSamples()) {
-            return Optional.empty();
-        }
-        Scalar largest = aggregates.add(Aggregates.call(
-                "max",
-                amounts.filter(),
-                SqlType.DOUBLE,
-                Numbers.asDouble(amounts.arguments().getFirst())));
-        return Optional.of(
-                groupTail(amounts.withSide(Side.HIGH), largest, true, true).certainExcess());
-    }
-
     private boolean isOfWholeSites(Growth.Reach reach) {
         return reach == Growth.Reach.UNKNOWN
                 && scaling.isBySite(rows)

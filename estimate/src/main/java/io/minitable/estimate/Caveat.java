@@ -11,13 +11,13 @@ public enum Caveat {
     TOP_ROWS("these are the sample's first rows in this order: most of the table's true first rows are not sampled"),
     SITES("these are the rows of the sampled sites: each of those is whole, and all other sites are missing"),
     SITE_TOTALS(
-            "a total or an average over sampled sites lacks most of the largest sites, and can be far off; see minitable_low() and minitable_high()"),
+            "a total or an average over sampled sites lacks most of the largest sites, and can be far off; selected without its bounds, it is NULL in a group where those are not within twofold; see minitable_low() and minitable_high()"),
     NO_ROW_SAMPLE(
             "a bound over sampled sites is NULL: only a sample of the table's rows can show how large its other sites are, and it has none"),
     POSITIONS("row numbers, ranks and window frames count only the sampled rows"),
     NEIGHBOURS("lag and lead see only the groups that have sampled rows: rare groups may be missing"),
     DISTINCT(
-            "count(DISTINCT) is extrapolated, and can be off severalfold when most sampled values occur once; it is NULL in a group where too few repeat to bound it; see minitable_low() and minitable_high()"),
+            "count(DISTINCT) is extrapolated, and is rough when most sampled values occur once; selected without its bounds, it is NULL in a group where those are not within twofold; see minitable_low() and minitable_high()"),
     OUTLIERS(
             "the bounds of a sum or an average allow for each group's part of the source's largest values, and for its share of the outliers beyond those"),
     NO_TAIL(

@@ -118,7 +118,7 @@ record Cuts(Scaling scaling, Lineage input) {
     private static Relation withBarTested(Relation groups, Scalar condition, ScalarReader reader) {
         return barIn(condition, reader)
                 .map(test -> new Rivals(reader.input(), reader.nested().scaling())
-                        .testedAtBar(groups, test.estimate, test.bar.scalar()))
+                        .testedAtBar(groups, test.estimate, test.bar.scalar(), test.isFloor()))
                 .orElse(groups);
     }
 

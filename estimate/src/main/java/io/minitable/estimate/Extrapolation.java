@@ -21,19 +21,18 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Limits how far a distinct count is taken beyond the values that were seen. It is <em>unbounded</em> if tables with far more
- * values and with far fewer would give the same sample. Such a count of the whole table has the query refused. So does a group's
- * that decides anything: a condition, a join, another aggregate or a place in a top list. Where it is only shown, it is NULL, and
- * so is whatever is computed from it. Its {@linkplain Companions companion} is 0, and that of a bounded one 1.
+ * Limits how far a distinct count, or a total across sites, is taken beyond what was seen. Tables in which those differ severalfold give the
+ * same sample, so no estimator is right for all. Unless its bounds are shown too, such a figure is <em>bounded</em> only if they lie within
+ * twofold of it.
+ *
+ * <p>An unbounded figure of the whole table has the query refused. So does a group's that decides anything: a condition, a join, another
+ * aggregate or a place in a top list. Where it is only shown, it is NULL, and so is whatever is computed from it. Its {@linkplain Companions
+ * companion} is 0, and that of a bounded one 1.
  */
 final class Extrapolation extends Companions {
-    /** How many times its low bound a count's high one may be. */
-    private static final int WIDEST = 16;
+    private static final double MOST_TIMES_OFF = 2;
 
-    /** How many times the count itself it may be. Beside frequent values, those that were seen once look rare though they may be unique. */
-    private static final int MOST_UNDERSTATED = 8;
-
-    private static final String MARKER = "minitable_distinct count";
+    private static final String MARKER = "minitable_extrapolated";
 
     Extrapolation(Variables variables) {
         super(variables);
@@ -46,35 +45,30 @@ final class Extrapolation extends Companions {
         return Numbers.stored(Numbers.choice(isTooMany, most, count), count.type());
     }
 
-    /**
-     * The companion of a count. A handful of values get the notice about few rows instead. If none was seen only once, nothing is
-     * extrapolated, and only values that are too rare to be sampled are missing.
-     */
-    static Scalar isBounded(Scalar seen, Scalar seenOnce, Scalar low, Scalar estimate, Scalar high) {
-        Scalar isTooWide = Scalars.call(
-                "and",
-                Reals.compare(seen, ">=", ThinGroups.ROWS),
-                Reals.compare(seenOnce, ">", 0),
-                Reals.compare(Reals.call("floor", Reals.over(high, Numbers.real(WIDEST))), ">", low));
-        Scalar mayBeFarTooLow = Scalars.call(
-                "and",
-                Reals.compare(seenOnce, ">=", ThinGroups.ROWS),
-                Reals.compare(high, ">", Reals.times(estimate, Numbers.real(MOST_UNDERSTATED))));
-        return Numbers.choice(Scalars.call("or", isTooWide, mayBeFarTooLow), Numbers.whole(0), Numbers.whole(1));
+    /** Whether both bounds lie between half and twice the estimate. An open one does not. */
+    static Scalar isWithinTwofold(Scalar low, Scalar estimate, Scalar high) {
+        Scalar less = Reals.over(estimate, Numbers.real(MOST_TIMES_OFF));
+        Scalar more = Reals.times(estimate, Numbers.real(MOST_TIMES_OFF));
+        return Logic.all(
+                Reals.compare(low, ">=", Reals.call("least", less, more)),
+                Reals.compare(high, "<=", Reals.call("greatest", less, more)));
     }
 
-    /** The value, which has the query refused unless that count is bounded. */
-    static Scalar required(Scalar value, Scalar isBounded) {
-        return unless(isBounded, Refusal.TOO_FEW_REPEATS.raised(value.type()), value);
+    /** A figure whose fate {@link #apply} settles once all its uses are known. That of the whole table is settled at once. */
+    static Scalar checked(Scalar figure, Scalar isBounded, boolean isOfWholeTable) {
+        Scalar companion = Numbers.choice(isBounded, Numbers.whole(1), Numbers.whole(0));
+        return isOfWholeTable
+                ? required(figure, companion)
+                : new Call(MARKER, List.of(figure, companion), figure.type());
+    }
+
+    /** The value, which has the query refused unless that figure is bounded. */
+    private static Scalar required(Scalar value, Scalar isBounded) {
+        return unless(isBounded, Refusal.UNBOUNDED_FIGURE.raised(value.type()), value);
     }
 
     private static Scalar unless(Scalar isBounded, Scalar otherwise, Scalar value) {
         return Numbers.choice(Reals.compare(isBounded, "=", 0), otherwise, value);
-    }
-
-    /** A group's count, whose fate {@link #apply} settles once all its uses are known. */
-    static Scalar marked(Scalar count, Scalar isBounded) {
-        return new Call(MARKER, List.of(count, isBounded), count.type());
     }
 
     static boolean isMarked(Scalar value) {

@@ -86,10 +86,6 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         NOT_EMPTY_IF_TESTED,
         /** The estimates rest on enough sampled sites to be scaled. */
         ENOUGH_SITES,
-        /** No single site makes most of a sum. */
-        NO_GIANT,
-        /** Nor does it lack much for want of the largest sites. */
-        NO_UNSAMPLED_GIANT,
         /** A lookup of many keys found enough of them to be scaled. */
         ENOUGH_KEYS,
         /** The same, where the keys are those of groups. The rows that it found may be aggregated, but not listed. */
@@ -251,8 +247,6 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                     EARNED_PLACES_IN_HALVES -> "the groups that are picked stand out by more than noise";
             case NO_ABSENT_RIVAL -> "no group that the sample lacks could change the answer";
             case ENOUGH_SITES -> "enough sites are sampled";
-            case NO_GIANT -> "no site makes most of a sum";
-            case NO_UNSAMPLED_GIANT -> "a sample of rows shows no far larger sites";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
@@ -297,10 +291,6 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case EARNED_PLACES -> TopLists.judge(whole, List.of());
             case EARNED_PLACES_IN_HALVES -> TopLists.judge(whole, allHalves.get());
             case ENOUGH_SITES -> Optional.of(Refusal.FEW_SITES).filter(_ -> whole.total(0) + 1 < ThinGroups.ROWS);
-            case NO_GIANT ->
-                Optional.of(Refusal.GIANT_SITE).filter(_ -> ThinGroups.haveGiant(whole, totals.size() / 2));
-            case NO_UNSAMPLED_GIANT ->
-                Optional.of(Refusal.UNSAMPLED_GIANT).filter(_ -> ThinGroups.lackGiant(whole, totals.size() / 2));
             case SEVERAL_KEYS -> Optional.of(Refusal.LONE_ROWS).filter(_ -> LoneGroups.mislead(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->

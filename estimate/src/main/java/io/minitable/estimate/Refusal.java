@@ -29,18 +29,12 @@ public enum Refusal {
     LONE_ROWS(
             "nearly every group has one sampled row, and a sample cannot tell whether it has others to scale for",
             "Select minitable_low() and minitable_high() beside the estimate, use a larger sample or coarser groups"),
-    TOO_FEW_REPEATS(
-            "too few sampled values repeat to tell how many distinct ones the table has",
-            "Select minitable_low() and minitable_high() beside the count, use a larger sample"),
+    UNBOUNDED_FIGURE(
+            "a distinct count, or a total across sampled sites, may be off more than twofold",
+            "Select minitable_low() and minitable_high() beside it, use a larger sample, give a table with samples by site one of rows too"),
     FEW_SITES(
             "too few of the sampled sites match to stand for the others",
             "Select minitable_low() and minitable_high() beside the estimate, use a larger sample"),
-    GIANT_SITE(
-            "one sampled site makes most of a total or an average, and cannot stand for the others",
-            "Select minitable_low() and minitable_high() beside the estimate, leave that site out"),
-    UNSAMPLED_GIANT(
-            "the largest sites make much of a total or an average, and are not sampled",
-            "Select minitable_low() and minitable_high() beside the estimate, leave those sites out"),
     CLOSE_RIVALS(
             "the groups are so nearly equal that sampling noise decides which are the largest, the smallest or over a threshold",
             "List the groups with their bounds, use a larger sample or coarser groups"),

@@ -26,17 +26,19 @@ record Rivals(Lineage input, Scaling scaling) {
     /** How many of its standard errors from the bar a group is still a rival. */
     private static final double REACH = 5;
 
-    /** So many groups within a standard error of a bar are too many, if they are this share of those above it. */
+    /** Fewer groups that pass a bar by luck spoil no listing. */
     private static final int CROWD = 4;
 
-    private static final double MOST_CLOSE = 0.75;
-
-    /** Unless one group leads a bar by so many standard errors, the source may have none above it. */
+    /** A group within so many standard errors of a bar may lie on its other side in the source. */
     private static final double CLEAR_LEAD = 2;
 
-    /** The groups, with a test for an aggregate of those that a bar picks: that they do not crowd within their noise of it. */
-    Relation testedAtBar(Relation groups, Read size, Scalar bar) {
-        return probed(groups, size, Reals.minus(size.scalar(), bar), false, List.of());
+    /**
+     * The groups, with a test for an aggregate of those that a bar picks: that the bounds of their number are within twofold. Those above
+     * the bar are tested in any case, since a {@code CASE} may use them too.
+     */
+    Relation testedAtBar(Relation groups, Read size, Scalar bar, boolean isFloor) {
+        Relation tested = probed(groups, size, Reals.minus(size.scalar(), bar), false, List.of());
+        return isFloor ? tested : probed(tested, size, Reals.minus(bar, size.scalar()), false, List.of());
     }
 
     /** The groups, with a test for a listing of those whose average, difference or the like passes a bar: that most would pass without their noise. */
@@ -108,7 +110,7 @@ record Rivals(Lineage input, Scaling scaling) {
                 .map(bucket -> Tie.in(whole, halves, bucket, 0))
                 .toList();
         return ties.stream().anyMatch(tie -> Double.isNaN(tie.variance()) && Double.isFinite(tie.value()))
-                || (areListed ? passByLuck(ties) : crowdAtBar(ties));
+                || (areListed ? passByLuck(ties) : mayBeOffTwofold(ties));
     }
 
     /** Whether most of those that pass fall short, once the groups near the bar are drawn together by what their noise explains. */
@@ -122,11 +124,11 @@ record Rivals(Lineage input, Scaling scaling) {
         return lucky >= CROWD && 2 * lucky > Tie.sum(all, tie -> tie.value() >= 0 ? 1 : 0);
     }
 
-    private static boolean crowdAtBar(List<Tie> ties) {
-        double close = Tie.sum(ties, tie -> tie.value() * tie.value() < tie.variance() ? 1 : 0);
-        double above = Tie.sum(ties, tie -> tie.value() >= 0 ? 1 : 0);
-        double clear = Tie.sum(ties, tie -> tie.value() >= CLEAR_LEAD * tie.error() ? 1 : 0);
-        return above > 0 && (clear == 0 || (close >= CROWD && close > MOST_CLOSE * above));
+    private static boolean mayBeOffTwofold(List<Tie> ties) {
+        double fewest = Tie.sum(ties, tie -> tie.value() >= CLEAR_LEAD * tie.error() ? 1 : 0);
+        double passing = Tie.sum(ties, tie -> tie.value() >= 0 ? 1 : 0);
+        double most = Tie.sum(ties, tie -> tie.value() >= -CLEAR_LEAD * tie.error() ? 1 : 0);
+        return passing > 0 && (2 * fewest < passing || most > 2 * passing);
     }
 
     /** The share of the groups' distances from their mean that noise does not explain. */

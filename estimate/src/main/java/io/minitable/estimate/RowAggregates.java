@@ -162,41 +162,6 @@ final class RowAggregates {
         return !areIndependent() && scaling.isBySite(input.relation());
     }
 
-    /** The input, with a test of each amount that is added up over whole sites. */
-    Relation withAmountsTested(Relation sites) {
-        return ThinGroups.withoutGiants(
-                sites,
-                keys.stream().map(Binding::value).filter(Trees::isMovable).toList(),
-                amountsOfSites());
-    }
-
-    private List<Aggregate> amountsOfSites() {
-        return aggregates.bindings().stream()
-                .map(column -> (Aggregate) column.value())
-                .filter(figure -> addsUpAmounts(figure)
-                        && Numbers.isNumber(figure.type())
-                        && Trees.isMovable(figure)
-                        && !repeatSites())
-                .toList();
-    }
-
-    /** For each such amount, what unsampled sites that outdo all the sampled ones would add to its total, and then that total's estimate. */
-    List<Binding> lacksOfSites() {
-        List<Binding> columns = new ArrayList<>();
-        for (Aggregate amounts : amountsOfSites()) {
-            bounds().ofLargerSites(amounts).ifPresent(lack -> {
-                Scalar sizes = aggregates.add(Aggregates.call(
-                        "sum",
-                        amounts.filter(),
-                        SqlType.DOUBLE,
-                        Reals.call("abs", amounts.arguments().getFirst())));
-                columns.add(scaling.variables().bind("lack", lack));
-                columns.add(scaling.variables().bind("total", Reals.over(sizes, scaling.fraction())));
-            });
-        }
-        return columns;
-    }
-
     /** The number of sampled keys or sites that have a row which passes the filter. */
     private Scalar draws(@Nullable Scalar filter) {
         if (site == null) {
@@ -262,12 +227,14 @@ final class RowAggregates {
         }
         if (ScaleAggregates.TOTALS.contains(name)) {
             return new Read(
-                    scaling.scale(name, value), new Meaning(Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
+                    checkedAcrossSites(aggregate, scaling.scale(name, value)),
+                    new Meaning(Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
         }
         scaling.noteUnscaled(name);
         Read read = switch (name) {
             case "min" -> new Read(extreme(aggregate, value, 0), Meaning.of(Kind.MINIMUM));
             case "max" -> new Read(extreme(aggregate, value, 1), Meaning.of(Kind.MAXIMUM));
+            case "avg" -> new Read(checkedAcrossSites(aggregate, value), Meaning.STATISTIC);
             case "bool_or" -> new Read(value, Meaning.STATISTIC.with(Monotonicity.INCREASING));
             case "bool_and", "every" -> new Read(value, Meaning.STATISTIC.with(Monotonicity.DECREASING));
             default ->
@@ -276,6 +243,53 @@ final class RowAggregates {
         boolean isConstant = EXTREMES.contains(name)
                 && (followsFromGroup(aggregate) || (read.meaning().kind().isExtreme() && isLabel(aggregate)));
         return isConstant ? new Read(read.scalar(), read.meaning().with(Monotonicity.CONSTANT)) : read;
+    }
+
+    /** The estimate of a total or a mean, checked as an {@link Extrapolation} if a site counts in it by its size. */
+    private Scalar checkedAcrossSites(Aggregate aggregate, Scalar estimate) {
+        if (!isBare() || !scaling.isBySite(input.relation()) || !weighsSitesBySize(aggregate)) {
+            return estimate;
+        }
+        Function<Side, Scalar> bound = side -> bounds().of(aggregate.withSide(side), areIndependent());
+        Scalar isBounded = Logic.any(
+                Logic.isNull(estimate),
+                countsEachSiteOnce(aggregate),
+                Extrapolation.isWithinTwofold(bound.apply(Side.LOW), estimate, bound.apply(Side.HIGH)));
+        return Extrapolation.checked(estimate, isBounded, isOfWholeTable());
+    }
+
+    /**
+     * Beyond a window, a set operation or a second grouping, a large site may have no more rows than a small one, which its bounds cannot
+     * tell. If no sampled site adds more than one there, the total is taken for a count of sites.
+     */
+    private Scalar countsEachSiteOnce(Aggregate total) {
+        long steps = Trees.operators(input.relation()).stream()
+                .filter(operator -> operator instanceof Aggregation
+                        || operator instanceof Relation.Windowing
+                        || operator instanceof Relation.SetOperation)
+                .count();
+        if (steps <= 1) {
+            return Logic.FALSE;
+        }
+        Scalar size = Reals.call("abs", total.arguments().getFirst());
+        return Reals.compare(aggregates.add(Aggregates.call("max", total.filter(), SqlType.DOUBLE, size)), "<=", 1);
+    }
+
+    /** A count of sites does not, nor does the mean of their own means or shares. */
+    private boolean weighsSitesBySize(Aggregate aggregate) {
+        return addsUpAmounts(aggregate)
+                && areIndependent()
+                && Numbers.isNumber(aggregate.type())
+                && Trees.isMovable(aggregate)
+                && (aggregate.name().equals("sum")
+                        || scaling.inquiry()
+                                .figures()
+                                .isTotal(aggregate.arguments().getFirst()));
+    }
+
+    /** Whether its figures are estimates that no bounds come with. */
+    private boolean isBare() {
+        return !scaling.rate().isWhole() && ScaleAggregates.hasNoBounds(aggregation);
     }
 
     /** Whether all the rows of a group would give an expression the same value, each with its own in place of an extreme. */
@@ -372,22 +386,16 @@ final class RowAggregates {
                     fewValues.get() < ThinGroups.ROWS ? meaning : meaning.with(Monotonicity.NONE));
         }
         Scalar estimate = value.apply(count.side());
-        if (scaling.rate().isWhole()
-                || aggregation.aggregates().stream()
-                        .anyMatch(other -> ((Aggregate) other.value()).side() != Side.ESTIMATE)) {
+        if (!isBare()) {
             return new Read(estimate, meaning);
         }
-        Scalar isBounded = Extrapolation.isBounded(
-                seen,
-                aggregates.add(SampleAggregates.valuesSeen(once, 1)),
-                bounds().distinct(once.withSide(Side.LOW)),
-                estimate,
-                value.apply(Side.HIGH));
-        return new Read(
-                isOfWholeTable()
-                        ? Extrapolation.required(estimate, isBounded)
-                        : Extrapolation.marked(estimate, isBounded),
-                meaning);
+        // If no value was seen only once, nothing is extrapolated. Only those that are too rare to be sampled are
+        // missing.
+        Scalar isBounded = Logic.any(
+                Reals.compare(aggregates.add(SampleAggregates.valuesSeen(once, 1)), "=", 0),
+                Reals.compare(seen, "=", 0),
+                Extrapolation.isWithinTwofold(value.apply(Side.LOW), estimate, value.apply(Side.HIGH)));
+        return new Read(Extrapolation.checked(estimate, isBounded, isOfWholeTable()), meaning);
     }
 
     /** A count of all the rows is not extrapolated, and so has nothing to cap. */

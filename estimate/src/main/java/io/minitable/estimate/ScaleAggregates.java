@@ -107,10 +107,6 @@ final class ScaleAggregates {
         }
         reader.kinds().detach(Binding.variables(keys));
         Relation rows = withRivalsTested(doubted(Conditions.filter(ofRows.rows(), census)), aggregation);
-        boolean testsSites = support != null && needsEnoughSites(aggregation);
-        rows = testsSites ? ofRows.withAmountsTested(rows) : rows;
-        List<Binding> lacks = testsSites ? ofRows.lacksOfSites() : List.of();
-        results.addAll(lacks);
         Relation relation = !isPlain
                         && support != null
                         && scaling.groupingOf(support)
@@ -118,7 +114,6 @@ final class ScaleAggregates {
                                 .isPresent()
                 ? withLevelsTested(rows, keys, aggregation, results, support)
                 : aggregates.over(rows, keys, aggregation.groupingSets(), results);
-        relation = ThinGroups.withLargestSites(relation, Binding.variables(lacks));
         if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
             scaling.note(Caveat.RARE_GROUPS);
         }
@@ -133,7 +128,7 @@ final class ScaleAggregates {
         if (isDistinct && !keys.isEmpty()) {
             scaling.note(Caveat.RARE_GROUPS);
         }
-        if (support != null && testsSites) {
+        if (support != null && needsEnoughSites(aggregation)) {
             relation = ThinGroups.withEnoughSites(relation, support);
         }
         return new Lineage(relation, shapeOf(keys), keyOf(aggregation), meanings, true, support);
@@ -188,7 +183,7 @@ final class ScaleAggregates {
         return meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL) && hasNoBounds(aggregation);
     }
 
-    private static boolean hasNoBounds(Aggregation aggregation) {
+    static boolean hasNoBounds(Aggregation aggregation) {
         return aggregation.aggregates().stream()
                 .allMatch(column -> ((Aggregate) column.value()).side() == Side.ESTIMATE);
     }

@@ -4,22 +4,17 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +28,6 @@ final class ThinGroups {
 
     /** One rare group among ten winners spoils no list. */
     private static final double MOST_THIN_WINNERS = 0.25;
-
-    /** The share of its estimate that a total over sites may be known to lack. */
-    private static final double MOST_IN_UNSAMPLED_GIANTS = 0.5;
 
     static final double NEARLY_ALL = 0.9;
 
@@ -127,50 +119,6 @@ final class ThinGroups {
     static Relation withEnoughSites(Relation groups, Scalar support) {
         return Probe.of(Probe.Test.ENOUGH_SITES, groups, List.of(), List.of(Reals.minus(support, Reals.ONE)), List.of())
                 .attached();
-    }
-
-    /** Asks that a sum over sites is not mostly one site's. A giant that happens to be sampled would stand for as many as any other. */
-    static Relation withoutGiants(Relation sites, List<Scalar> keys, List<Aggregate> sums) {
-        List<Scalar> powers = new ArrayList<>();
-        for (Aggregate sum : sums) {
-            Scalar size = Reals.call("abs", sum.arguments().getFirst());
-            Scalar counted = sum.filter() == null ? size : Numbers.onlyIf(sum.filter(), size);
-            powers.addAll(List.of(counted, Reals.squared(counted)));
-        }
-        return sums.isEmpty()
-                ? sites
-                : Probe.of(Probe.Test.NO_GIANT, sites, keys, powers, List.of()).attached();
-    }
-
-    /** Judges what {@link #withoutGiants} asks. By Kish's rule, a sum's square over its sum of squares is the number of sites that it rests on. */
-    static boolean haveGiant(Summary summary, int sums) {
-        return IntStream.range(0, sums)
-                .map(sum -> 2 * sum)
-                .anyMatch(column -> summary.buckets().stream()
-                                .filter(group -> Math.pow(summary.value(group, column), 2)
-                                        < 2 * summary.value(group, column + 1))
-                                .mapToDouble(group -> summary.value(group, column))
-                                .sum()
-                        > summary.total(column) / 2);
-    }
-
-    /** Asks that totals over sites lack little, by the columns of {@link RowAggregates#lacksOfSites}, and drops those. */
-    static Relation withLargestSites(Relation groups, List<Variable> lacks) {
-        return lacks.isEmpty()
-                ? groups
-                : new Project(
-                        Probe.of(Probe.Test.NO_UNSAMPLED_GIANT, groups, List.of(), List.copyOf(lacks), List.of())
-                                .attached(),
-                        Binding.passThrough(groups.columns().stream()
-                                .filter(column -> !lacks.contains(column))
-                                .toList()));
-    }
-
-    /** Judges what {@link #withLargestSites} asks. A lack that the sample of rows cannot compute is infinite, and proves nothing. */
-    static boolean lackGiant(Summary summary, int sums) {
-        return IntStream.range(0, sums)
-                .filter(sum -> Double.isFinite(summary.total(2 * sum)))
-                .anyMatch(sum -> summary.total(2 * sum) > MOST_IN_UNSAMPLED_GIANTS * summary.total(2 * sum + 1));
     }
 
     /** Asks that so many of the groups are not thin. */

@@ -24,6 +24,7 @@ class SiteEstimatesTest {
                         "INSERT INTO crawled_links (src, dst) SELECT url, dst FROM crawled, generate_series(1, 2) dst WHERE id >= 30000 AND id % 10 = 0",
                         "CALL minitable.create_sample('crawled', '10%', wait => true)",
                         "CALL minitable.create_sample('crawled', '30%', by => 'host', wait => true)",
+                        "CALL minitable.create_sample('crawled_links', '10%', wait => true)",
                         "CALL minitable.create_sample('crawled_links', '10%', by => 'src', wait => true)",
                         "CALL minitable.create_sample('crawled_links', '10%', by => 'site', wait => true)");
     }
@@ -81,7 +82,7 @@ class SiteEstimatesTest {
     @Test
     void boundsAllowForALargeSiteThatOnlyRowsShow() throws SQLException {
         try (var analyst = new Analyst(TestCluster.shared(), 0, "SET minitable.sample = '10%'")) {
-            analyst.assertFails("SELECT sum(n) FROM " + PER_HOST + " WHERE n > 2", "0A000", "the largest sites");
+            analyst.assertFails("SELECT sum(n) FROM " + PER_HOST + " WHERE n > 2", "0A000", "off more than twofold");
             assertAnswer(analyst, "SELECT sum(n) FROM " + PER_HOST + " WHERE n < 9", 30_000, "10% by=host");
             assertThat(analyst.notices()).anyMatch(notice -> notice.contains("lacks most of the largest sites"));
             String high = "SELECT minitable_high(sum(n)) FROM " + PER_HOST + " WHERE n > 2";

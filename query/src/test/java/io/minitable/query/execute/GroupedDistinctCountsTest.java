@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.estimate.Refusal;
 import io.minitable.estimate.Unsettled;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -52,7 +51,7 @@ class GroupedDistinctCountsTest extends OnNumbers {
     void oneThatIsUsedHasTheQueryRefused(String sql) {
         assertThatThrownBy(() -> tables.run(COUNTS + sql, "1%", 2))
                 .isInstanceOfSatisfying(
-                        Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.TOO_FEW_REPEATS));
+                        Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.UNBOUNDED_FIGURE));
     }
 
     @Test
@@ -64,9 +63,6 @@ class GroupedDistinctCountsTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(
-            value = "at a fixed rate, some distinct counts that are shown are off twofold",
-            failsWith = "counts that are too low")
     void aCountThatIsShownIsAtLeastHalfOfTheTruth() {
         String sql =
                 "SELECT count(DISTINCT CASE WHEN copy %% 4 = 0 THEN copy ELSE -(copy %% %d) END) FROM numbers GROUP BY copy < 0";

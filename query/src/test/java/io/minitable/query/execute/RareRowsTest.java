@@ -36,8 +36,8 @@ class RareRowsTest extends OnNumbers {
 
     @Test
     void aGroupOfRareValuesIsNotCutToTheFrequentOnes() {
-        String sql = "SELECT count(DISTINCT CASE WHEN copy % 40 = 0 THEN copy ELSE -(copy % 293) END) FROM numbers"
-                + " GROUP BY copy % 40 = 0 ORDER BY copy % 40 = 0 DESC";
+        String sql = "SELECT count(DISTINCT CASE WHEN copy % 40 = 0 THEN copy ELSE -(copy % 293) END),"
+                + " minitable_low(count(*)) FROM numbers GROUP BY copy % 40 = 0 ORDER BY copy % 40 = 0 DESC";
 
         assertThat(first(sql, "3%")).isCloseTo(first(sql, null), withinPercentage(25));
     }

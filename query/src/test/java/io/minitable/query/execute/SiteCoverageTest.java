@@ -12,7 +12,6 @@ import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
 import io.minitable.estimate.Unsettled;
 import io.minitable.sql.sampling.SamplingHash;
-import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -157,9 +156,6 @@ class SiteCoverageTest {
     }
 
     @Test
-    @KnownBug(
-            value = "at a fixed rate, some totals across very unequal sites are over 50% off",
-            failsWith = "totals that are far off")
     void aBareTotalThatIsShownIsNeverFarOff(@TempDir Path directory) {
         assertThat(bareTotalsFarOff(Sizes.PARETO, directory))
                 .as("totals that are far off")

@@ -121,18 +121,14 @@ class SitesTest {
                 "WITH d AS (SELECT DISTINCT host, day FROM docs) SELECT a.day, #count(*), #count(b.host) FROM d a LEFT JOIN d b ON a.host = b.host AND b.day = a.day + 1 GROUP BY 1",
                 "SELECT #count(*) FILTER (WHERE a.n IS NULL), #count(*) FILTER (WHERE b.n IS NULL), #count(*) FILTER (WHERE b.n > a.n) FROM (SELECT host, count(*) n FROM docs WHERE day < 2 GROUP BY 1) a FULL JOIN (SELECT host, count(*) n FROM docs WHERE day >= 2 GROUP BY 1) b USING (host)",
                 "WITH h AS (SELECT host, avg(bytes::float8) b FROM docs GROUP BY 1) SELECT #count(*), (SELECT #count(*) FROM h) FROM h WHERE b > 600",
-                "SELECT #count(*) FILTER (WHERE status <> p), avg((bytes - q)::float8) FROM (SELECT *, lag(status) OVER w p, lag(bytes) OVER w q FROM docs WINDOW w AS (PARTITION BY host ORDER BY url)) t",
                 "SELECT status, #count(*) FROM (SELECT DISTINCT ON (host) status FROM docs ORDER BY host, url) t GROUP BY 1",
                 "SELECT day, #count(*) FROM (SELECT day, rank() OVER (PARTITION BY host ORDER BY count(*) DESC, day) r FROM docs GROUP BY host, day) t WHERE r = 1 GROUP BY 1",
                 "SELECT q, #count(*), min(n) FROM (SELECT count(*) n, ntile(4) OVER (ORDER BY count(*)) q FROM docs GROUP BY host) t GROUP BY 1",
                 "SELECT url, rank() OVER (PARTITION BY host ORDER BY bytes) FROM docs",
                 "SELECT host FROM docs GROUP BY 1 HAVING count(*) = 2",
                 "SELECT p, percentile_disc(p / 100.0) WITHIN GROUP (ORDER BY b) FROM (SELECT sum(bytes) b FROM docs GROUP BY host) t, unnest(ARRAY[50, 90]) p GROUP BY p",
-                "SELECT #count(DISTINCT a.host), #count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day WHERE length(a.host) > 3",
                 "SELECT #count(DISTINCT a.host) FROM docs a LEFT JOIN docs b ON a.host = b.host AND b.day < 2 WHERE b.host IS NULL",
                 "SELECT kind, #count(DISTINCT host) FROM docs JOIN owners USING (host) GROUP BY 1",
-                "SELECT lang, #count(*), #sum(bytes), avg(bytes::float8), max(day) FROM bare GROUP BY 1",
-                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes), #count(*) FROM bare",
                 "SELECT url FROM bare WHERE status = 500",
                 "SELECT lang, #count(*), avg(follow::int::float8), #count(DISTINCT url) FROM pages JOIN links ON src = url GROUP BY 1",
                 "SELECT n, #count(*) FROM (SELECT count(dst) n FROM pages LEFT JOIN links ON src = url GROUP BY url) t GROUP BY 1",
@@ -144,13 +140,42 @@ class SitesTest {
             })
     void whatStaysWithinASiteIsExactAndTheFirstAggregateAcrossSitesIsScaled(String marked) {
         String sql = marked.replace("#", "");
-        String twin = marked.replace("#", "10 * ")
+        assertThat(Crawl.comparable(sql, tables.choosing(sql, RATE)))
+                .isNotEmpty()
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(twinOf(marked))));
+    }
+
+    /** The largest hosts, or the lack of a sample of rows, make the bounds of these wide. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT #count(*) FILTER (WHERE status <> p), avg((bytes - q)::float8) FROM (SELECT *, lag(status) OVER w p, lag(bytes) OVER w q FROM docs WINDOW w AS (PARTITION BY host ORDER BY url)) t",
+                "SELECT #count(DISTINCT a.host), #count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day WHERE length(a.host) > 3",
+                "SELECT lang, #count(*), #sum(bytes), avg(bytes::float8), max(day) FROM bare GROUP BY 1",
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes), #count(*) FROM bare",
+            })
+    void aTotalThatMayBeFarOffIsScaledBesideItsBounds(String marked) {
+        String sql = marked.replace("#", "").replaceFirst(" FROM ", ", minitable_high(count(*)) FROM ");
+        var withoutBound = tables.choosing(sql, RATE).stream()
+                .map(row -> row.subList(0, row.size() - 1))
+                .toList();
+        assertThat(Crawl.comparable(sql, withoutBound))
+                .isNotEmpty()
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(twinOf(marked))));
+    }
+
+    @Test
+    void withoutThemItIsNullInAGroup() {
+        assertThat(tables.choosing("SELECT count(*), count(DISTINCT host) FROM bare GROUP BY lang", RATE))
+                .hasSize(2)
+                .allMatch(row -> row.getFirst() == null && row.getLast() != null);
+    }
+
+    private static String twinOf(String marked) {
+        return marked.replace("#", "10 * ")
                 .replaceAll("(docs|bare)( [ab]\\b)?", "$0 TABLESAMPLE BERNOULLI (10) BY (host)")
                 .replace("links", "links TABLESAMPLE BERNOULLI (10) BY (src)")
                 .replace("pages", "pages TABLESAMPLE BERNOULLI (10)");
-        assertThat(Crawl.comparable(sql, tables.choosing(sql, RATE)))
-                .isNotEmpty()
-                .isEqualTo(Crawl.comparable(sql, tables.unsplit(twin)));
     }
 
     @ParameterizedTest
@@ -230,7 +255,7 @@ class SitesTest {
     @ValueSource(
             strings = {
                 "count(DISTINCT host) FROM docs",
-                "count(*) FROM bare",
+                "count(*), minitable_low(count(*)) FROM bare",
                 "mode() WITHIN GROUP (ORDER BY day) FROM bare"
             })
     void supportCountsSites(String figure) {
@@ -246,7 +271,9 @@ class SitesTest {
         assertThat(tables.rowsShipped()).isLessThan(HOSTS / 8);
         assertThat(tables.usedEngine()).isFalse();
 
-        tables.choosing("SELECT count(*) FROM bare a JOIN bare b USING (host) WHERE a.url = a.host || '/0'", RATE);
+        tables.choosing(
+                "SELECT count(*), minitable_low(count(*)) FROM bare a JOIN bare b USING (host) WHERE a.url = a.host || '/0'",
+                RATE);
         assertThat(tables.rowsShipped()).isLessThan(2 * HOSTS / 8);
     }
 
@@ -280,7 +307,7 @@ class SitesTest {
         assertThatThrownBy(() -> tables.choosing(
                         "SELECT count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day", RATE))
                 .isInstanceOfSatisfying(
-                        Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.GIANT_SITE));
+                        Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.UNBOUNDED_FIGURE));
     }
 
     @Test
