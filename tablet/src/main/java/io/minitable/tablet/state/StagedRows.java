@@ -11,6 +11,7 @@ import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the rows of parts lie in the store: under their table and their key, in a stratum that no reader of {@link Rows} looks at. A key
@@ -36,7 +37,18 @@ public final class StagedRows {
 
     /** What a committed part does to a key that it writes. That has been locked since it was staged, so its row is the one that was replaced. */
     static Change change(StoreReader store, long tableId, Capture capture, CommitId commit, long timestamp, Key key) {
-        byte[] stored = store.get(Space.ROWS, locate(tableId, key));
+        return change(store, tableId, capture, commit, timestamp, key, store.get(Space.ROWS, locate(tableId, key)));
+    }
+
+    /** The same, given the key's staged row as it is stored. */
+    static Change change(
+            StoreReader store,
+            long tableId,
+            Capture capture,
+            CommitId commit,
+            long timestamp,
+            Key key,
+            byte @Nullable [] stored) {
         checkState(stored != null, "a locked key has no staged row");
         StagedRow row = decode(stored);
         checkState(row.getCommit().equals(commit), "a locked key has another commit's staged row");

@@ -10,10 +10,14 @@ import io.minitable.sql.sampling.BandFilter;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.ComingChanges;
 import io.minitable.tablet.storage.Store;
+import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreSnapshot;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a drain would do, without doing it. The keys are taken from the part's memory, so few rows cost few reads. */
 final class UndrainedChanges implements ComingChanges {
@@ -70,20 +74,32 @@ final class UndrainedChanges implements ComingChanges {
 
     @Override
     public List<Change> read() {
-        try (snapshot) {
+        try (snapshot;
+                StoreCursor staged = snapshot.cursor(StagedRows.span(tableId, keys))) {
+            Collections.sort(written);
             List<Change> changes = new ArrayList<>();
+            long timestamp = part.getOutcome().getCommitTimestamp();
             for (Key key : written) {
                 if (keys.contains(key) && band.holds(key, key.hash())) {
-                    changes.add(StagedRows.change(
-                            snapshot,
-                            tableId,
-                            capture,
-                            part.getCommit(),
-                            part.getOutcome().getCommitTimestamp(),
-                            key));
+                    byte[] stored = take(staged, StagedRows.locate(tableId, key));
+                    changes.add(
+                            StagedRows.change(snapshot, tableId, capture, part.getCommit(), timestamp, key, stored));
                 }
             }
             return changes;
         }
+    }
+
+    /** When all of a part's rows are read, each follows the last, and a step costs far less than a get. */
+    private static byte @Nullable [] take(StoreCursor staged, byte[] place) {
+        if (staged.valid() && !Arrays.equals(staged.key(), place)) {
+            staged.seek(place);
+        }
+        if (!staged.valid() || !Arrays.equals(staged.key(), place)) {
+            return null;
+        }
+        byte[] stored = staged.value();
+        staged.next();
+        return stored;
     }
 }
