@@ -51,6 +51,7 @@ specification that it was built to. None of them is in this repository.
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [A commit's part on a tablet](commit-parts.md)
+- [A commit whose home has lost its history](lost-homes.md)
 - [A block's DDL in its commit](ddl-in-commits.md)
 - [Loaders that write inside `BEGIN`](buffered-blocks.md)
 - [Coordinating a commit: short cuts, locks and the lead](commit-coordinator.md)

@@ -70,8 +70,7 @@ All four were found by reading.
 
 `lost_after` used to be the last entry that both histories have. A part that was held then can have an earlier timestamp, so each branch of a lineage now records the lowest hold that was open when it began.
 
-A forced home can abort what it had committed. A part cannot tell that from a true abort. Taking "forgotten" as the sign would raise an alarm after any long outage, so the sign is that the catalog lists the home as forced.
-That errs towards an alarm for commits that were never decided. It misses a home that went back with its disks, and one that split between the hold and the force.
+A home that is forced or rolled back can abort what it had committed. [Lost homes](lost-homes.md) says how that is reported.
 
 ## Tests
 

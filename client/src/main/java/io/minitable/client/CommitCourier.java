@@ -57,8 +57,17 @@ public final class CommitCourier {
                 .at(Key.from(home.getKeys().getStart()), step, TIMEOUT)
                 .thenApply(CommitState::getOutcome)
                 .exceptionallyCompose(failure -> isDropped(home, failure)
-                        ? CompletableFuture.completedFuture(StagedParts.ABORTED)
+                        ? CompletableFuture.completedFuture(doubted(StagedParts.ABORTED))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** For an abort from a home that cannot say whether it has lost a history. It leaves a commit as it is. */
+    public static CommitOutcome doubted(CommitOutcome outcome) {
+        return outcome.getKind() == CommitOutcome.Kind.COMMITTED
+                ? outcome
+                : outcome.toBuilder()
+                        .setDoubt(CommitOutcome.Doubt.getDefaultInstance())
+                        .build();
     }
 
     /** Completes once the parts among these keys have logged the outcome. Fails after some seconds of silence. */

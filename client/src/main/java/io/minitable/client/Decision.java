@@ -178,7 +178,7 @@ final class Decision {
         if (home instanceof AtKey) {
             coordinator.writer().saw(answer.getTime());
         }
-        parts.tell(outcome, (tableId, keys) -> isAtHome(tableId, keys, answer))
+        parts.tell(outcome, (tableId, keys) -> !outcome.hasDoubt() && isAtHome(tableId, keys, answer))
                 .thenCompose(_ -> outcome.getKind() == CommitOutcome.Kind.COMMITTED ? reportAllTold() : Futures.done())
                 .whenComplete((_, _) -> Futures.complete(finished));
         Futures.complete(settled);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
@@ -113,7 +114,7 @@ class ForcedTabletTest {
         assertThat(inspect(survivor, TABLET).getHeldFrom()).isEqualTo(heldAt);
 
         succeed(survivor);
-        cluster.step(0, commit.decide(heldAt));
+        cluster.step(0, commit.tell(CommitRequests.committedAt(heldAt)));
 
         cluster.until(() -> survivor.rowsAround(0).size() == 10);
         assertThat(Lineages.tip(cluster.led(0).lineage()).getHeldFrom()).isEqualTo(heldAt);
@@ -143,11 +144,17 @@ class ForcedTabletTest {
         catalog.setVersion(catalog.getVersion() + 1).getTablesBuilder(0).addAbandonedTabletIds(SUCCESSOR);
         leader.cluster.publish(catalog.build());
 
-        commits.forEach(commit -> cluster.step(0, commit.tell(CommitRequests.ABORTED)));
+        CommitOutcome doubted = CommitRequests.ABORTED.toBuilder()
+                .setDoubt(CommitOutcome.Doubt.newBuilder().setHistory(SUCCESSOR + 1))
+                .build();
+        commits.forEach(commit -> cluster.step(0, commit.tell(doubted)));
 
-        assertThat(leader.aside).hasSize(2);
-        assertThat(leader.aside.values().stream().toList().getLast().toStringUtf8())
-                .contains("3 rows", "was forced");
+        assertThat(leader.aside.entrySet())
+                .filteredOn(file -> file.getKey().endsWith(".rows.txt"))
+                .extracting(file -> file.getValue().toStringUtf8())
+                .singleElement()
+                .asString()
+                .contains("3 rows", "may have lost");
         assertThat(cluster.write(puts(0, 20, "b"))).hasSize(20);
     }
 

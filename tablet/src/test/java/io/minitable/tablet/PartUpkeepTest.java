@@ -79,7 +79,7 @@ class PartUpkeepTest {
         cluster.place(0, cluster.servers.subList(1, 4));
         Server newcomer = cluster.servers.get(3);
         cluster.lead(0, newcomer);
-        cluster.step(0, commit.decide(heldAt));
+        cluster.step(0, commit.tell(CommitRequests.committedAt(heldAt)));
         cluster.until(() -> hasRow(newcomer, 0));
 
         var _ = cluster.send(

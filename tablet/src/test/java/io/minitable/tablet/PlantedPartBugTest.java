@@ -90,9 +90,12 @@ class PlantedPartBugTest {
         A_HOME_COMMITTING_WITHOUT_ITS_OWN_PART(
                 new Patch(
                         "tablet.state.EntrySteps",
-                        "own != null && own.state() == CommitPart.State.HELD && own.heldAt() <= decide.getCommitTimestamp()",
+                        "isUnbroken && isHeldFor(own, decide)",
                         "decide.getCommitTimestamp() != 0"),
                 Scenario.of(STATE, "aHomeCommitsNothingAtItsDeadlineOrWithoutItsOwnPartHeld")),
+        A_HOME_COMMITTING_ON_ANOTHER_BRANCH(
+                new Patch("tablet.state.EntrySteps", "own.record().getHeldOnBranch() == entry.getBranchId()", "true"),
+                Scenario.of(STATE, "aHomeCommitsOnlyOnTheBranchThatHeldItsPartAndThatPartThenWaitsToBeTold")),
         FORGETTING_AN_OUTCOME_BEFORE_ALL_ARE_TOLD(
                 new Patch(
                         "tablet.state.Outcomes",

@@ -17,6 +17,7 @@ import io.minitable.control.ControlClient;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BlockChange;
@@ -29,6 +30,8 @@ import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinStep;
 import io.minitable.protocol.SealTabletRequest;
+import io.minitable.protocol.TabletListing;
+import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.CommitHome;
@@ -36,6 +39,7 @@ import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -240,6 +244,68 @@ class BlockChangesTest {
         scene.stopHolding();
 
         assertThat(assertAllOrNone()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HOLD", "DECIDE", "TELL"})
+    void aForceThatLosesNothingLeavesAllOrNone(Step step) {
+        List<SimulatedNode> servers = ledgerServers();
+        var _ = commitUntil(step);
+        scene.runSeconds(1);
+        gateway.crash();
+        scene.world.await(scene.cluster.control().drainNode(gateway.name()));
+        servers.subList(0, 2).forEach(SimulatedNode::crash);
+        scene.runSeconds(10);
+
+        forceLedger();
+        servers.forEach(SimulatedNode::revive);
+        scene.network.loseHeld();
+
+        assertThat(assertAllOrNone()).isEqualTo(step == Step.TELL);
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    @Test
+    void aForceThatLosesAPartSaysSoAndTheRestOfTheBlockEnds() {
+        List<SimulatedNode> servers = ledgerServers();
+        servers.getLast().stop();
+        scene.runSeconds(3);
+        long timestamp = scene.world.await(commit());
+        servers.subList(0, 2).forEach(SimulatedNode::crash);
+        servers.getLast().revive();
+        scene.runSeconds(10);
+
+        String notice = forceLedger();
+        servers.forEach(SimulatedNode::revive);
+
+        assertThat(Instant.parse(notice.replaceAll(".*writes after (\\S+) may.*", "$1")))
+                .isBefore(Micros.toInstant(timestamp));
+        scene.runUntil(() -> scene.cluster.operator().agent().catalog().state().getCommitsCount() == 0);
+        assertThat(scene.cluster.lostWrites())
+                .anyMatch(loss ->
+                        loss.getTableId() == ledger.id() && loss.getFrom() < timestamp && timestamp <= loss.getTo());
+        assertThat(values("ledger")).containsExactly(1L, 2L);
+        assertThat(values("report")).containsOnly(2L);
+        assertThat(values("made")).containsOnly(2L);
+    }
+
+    private TabletRoute firstOfLedger() {
+        return scene.cluster.tablets().stream()
+                .map(TabletListing::getRoute)
+                .filter(route -> route.getTableId() == ledger.id())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<SimulatedNode> ledgerServers() {
+        return SampleScene.names(firstOfLedger().getReplicasList()).stream()
+                .map(scene.cluster::node)
+                .toList();
+    }
+
+    private String forceLedger() {
+        return scene.world.await(
+                scene.cluster.control().forceTablet(firstOfLedger().getTabletId(), false));
     }
 
     @Test

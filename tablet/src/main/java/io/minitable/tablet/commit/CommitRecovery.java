@@ -157,7 +157,9 @@ public final class CommitRecovery {
                 .setDeadline(hold.getDeadline())
                 .setCatalogVersion(cluster.catalog().version())
                 .build();
-        return controllers.call(ControlMethods.ABORT_COMMIT, request, CONTROLLERS_TIMEOUT);
+        return controllers
+                .call(ControlMethods.ABORT_COMMIT, request, CONTROLLERS_TIMEOUT)
+                .thenApply(CommitCourier::doubted);
     }
 
     private Optional<CompletableFuture<?>> tellParts(Replica replica, CommitId commit) {

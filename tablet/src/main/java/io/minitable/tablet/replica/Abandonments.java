@@ -5,10 +5,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbandonedRowsHeader;
-import io.minitable.protocol.CommitId;
-import io.minitable.protocol.CommitKeys;
 import io.minitable.protocol.LostWrites;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.replication.HeldEntries;
 import io.minitable.replication.ReplicatedGroup;
@@ -21,7 +18,6 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.tablet.api.RowCursor;
-import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredTablets;
@@ -43,7 +39,6 @@ import org.slf4j.LoggerFactory;
 public final class Abandonments {
     private static final Logger LOG = LoggerFactory.getLogger(Abandonments.class);
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final String HOME_FORCED = "had held them when the tablet that decided their commit was forced";
 
     private final Environment environment;
     private final Replicas replicas;
@@ -78,10 +73,13 @@ public final class Abandonments {
                         .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
                         .forEach(replicas::fence));
         new Recounts(environment.loop(), new ControllerChannel(environment, cluster), writer, aside).start();
-        DroppedWrites dropped = new DroppedWrites(environment, cluster, writer, aside, keeper::isDiskFull);
+        var unlisted = new UnlistedFiles(environment, cluster, writer, aside, keeper::isDiskFull);
+        var dropped = new DroppedWrites(environment, cluster, writer, aside, unlisted);
         dropped.start();
         replicas.setAsideWith(dropped::keep);
-        replicas.keepPartsWith((replica, part) -> keepIfHomeWasForced(replica, part, cluster.catalog()));
+        var parts = new DroppedParts(environment, cluster, writer, aside, losses -> lossListener.accept(losses));
+        parts.start(unlisted);
+        replicas.keepPartsWith(parts);
     }
 
     /** The listener hears of the writes that a force has lost, before the replica that had them ends. */
@@ -219,7 +217,7 @@ public final class Abandonments {
         begin(request(replica.tablet().record(), catalog));
     }
 
-    private static AbandonReplicaRequest request(TabletRecord tablet, Catalog catalog) {
+    static AbandonReplicaRequest request(TabletRecord tablet, Catalog catalog) {
         AbandonReplicaRequest.Builder request =
                 AbandonReplicaRequest.newBuilder().setTabletId(tablet.getTabletId());
         catalog.liveOrKept(tablet.getTableId()).ifPresent(request::setTable);
@@ -232,6 +230,14 @@ public final class Abandonments {
                 .thenAccept(_ -> {});
     }
 
+    static AbandonedRowsHeader.Builder header(FrozenTablet tablet, AbandonReplicaRequest request) {
+        return AbandonedRowsHeader.newBuilder()
+                .setFormatVersion(Formats.VERSION)
+                .setRequest(request)
+                .setTableId(tablet.header().getRecord().getTableId())
+                .setKeys(Messages.of(tablet.range()));
+    }
+
     PendingFiles pendingFiles() {
         return new PendingFiles(writer, aside);
     }
@@ -241,66 +247,12 @@ public final class Abandonments {
                 .formatted(tablet.header().getRecord().getTabletId(), tablet.at(), mark, KeptRows.SUFFIX);
     }
 
-    /**
-     * For a held part that is about to be dropped. A home that was forced meanwhile may have forgotten a commit that other tablets have
-     * applied, so the part's rows go to a file, and its keys are listed as lost. It never fails, since the part has to end.
-     */
-    private CompletableFuture<Void> keepIfHomeWasForced(Replica replica, CommitPart part, Catalog catalog) {
-        CommitKeys home = part.hold().getHome();
-        List<Long> forcedIds = catalog.liveOrKept(home.getTableId())
-                .map(TableDescriptor::getAbandonedTabletIdsList)
-                .orElse(List.of());
-        if (part.size() == 0
-                || home.getRoutesList().stream().noneMatch(route -> forcedIds.contains(route.getTabletId()))) {
-            return Futures.done();
-        }
-        FrozenTablet tablet = replica.tablet().freeze();
-        CommitId commit = part.id();
-        lossListener.accept(List.of(LostWrites.newBuilder()
-                .setTableId(replica.tableId())
-                .setKeys(Messages.of(replica.range()))
-                .setFrom(part.heldAt() - 1)
-                .setTo(Math.max(part.heldAt(), tablet.at()))
-                .addNotes("%s has set aside some rows of tablet %d, which %s"
-                        .formatted(environment.self().getName(), replica.id(), HOME_FORCED))
-                .build()));
-        return save(
-                        tablet,
-                        List.of(() -> tablet.promisedRows(commit::equals)),
-                        fileName(tablet, "-commit-%x".formatted(commit.getLow())),
-                        request(replica.tablet().record(), catalog),
-                        HOME_FORCED)
-                .handle((_, failure) -> {
-                    tablet.close();
-                    keeper.warn("Setting aside a part of tablet " + replica.id(), failure);
-                    return true;
-                })
-                .thenAccept(_ -> {});
-    }
-
     /** Says whether there were any rows. Those of commits that were under way come last, so they replace the others in an import. */
     private CompletableFuture<Boolean> save(
             FrozenTablet tablet, String name, AbandonReplicaRequest request, String fate) {
-        return save(
-                tablet,
-                List.of(() -> tablet.rows(tablet.range(), HashBand.ALL), () -> tablet.promisedRows(_ -> true)),
-                name,
-                request,
-                fate);
-    }
-
-    private CompletableFuture<Boolean> save(
-            FrozenTablet tablet,
-            List<Supplier<RowCursor>> sources,
-            String name,
-            AbandonReplicaRequest request,
-            String fate) {
-        AbandonedRowsHeader header = AbandonedRowsHeader.newBuilder()
-                .setFormatVersion(Formats.VERSION)
-                .setRequest(request)
-                .setTableId(tablet.header().getRecord().getTableId())
-                .setKeys(Messages.of(tablet.range()))
-                .build();
+        List<Supplier<RowCursor>> sources =
+                List.of(() -> tablet.rows(tablet.range(), HashBand.ALL), () -> tablet.promisedRows(_ -> true));
+        AbandonedRowsHeader header = header(tablet, request).build();
         return writer.call(() -> {
             try (var first = new KeptRows.Chain(sources)) {
                 if (first.next() == null) {

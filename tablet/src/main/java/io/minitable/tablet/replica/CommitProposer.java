@@ -261,7 +261,7 @@ final class CommitProposer {
     }
 
     /** That of a tell or a decision, which is 0 for an abort. */
-    static long timestampOf(CommitStep step) {
+    private static long timestampOf(CommitStep step) {
         return Math.max(step.getTell().getCommitTimestamp(), step.getDecide().getCommitTimestamp());
     }
 

@@ -7,7 +7,6 @@ import io.minitable.core.DurableFiles;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.protocol.AbandonedRowsHeader;
-import io.minitable.protocol.Empty;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.TableDescriptor;
@@ -15,30 +14,23 @@ import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.DroppedEntries;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
-import io.minitable.rpc.cluster.ControllerChannel;
-import io.minitable.rpc.methods.KeeperMethods;
+import io.minitable.tablet.replica.UnlistedFiles.Unlisted;
 import io.minitable.tablet.state.Formats;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -53,25 +45,16 @@ import org.slf4j.LoggerFactory;
  */
 final class DroppedWrites {
     private static final Logger LOG = LoggerFactory.getLogger(DroppedWrites.class);
-    private static final Pattern UNLISTED = Pattern.compile(
-            "(dropped-(\\d+)-of-table-(\\d+)-\\w+\\.writes)" + Pattern.quote(DurableFiles.UNLISTED_SUFFIX));
-    private static final Duration INTERVAL = Duration.ofSeconds(5);
-    private static final long LIFE_MICROS = Duration.ofDays(7).toSeconds() * Micros.PER_SECOND;
-    private static final int MAX_FILES = 4096;
-    private static final long MAX_BYTES = 1L << 30;
-    private static final long MAX_BYTES_ON_A_FULL_DISK = 32 << 20;
+    private static final String KIND = "dropped";
 
     private final Environment environment;
     private final Cluster cluster;
-    private final ControllerChannel controllers;
     private final Worker writer;
     private final AsideFolder aside;
-    private final BooleanSupplier isDiskFull;
+    private final UnlistedFiles unlisted;
 
     /** What each unlisted file was last compared with, so that it is not read again for nothing. Only the writer uses it. */
     private final Map<String, Signs> compared = new HashMap<>();
-
-    private record Unlisted(String name, String listedName, long madeMicros, long tableId) {}
 
     /** What is known to have taken acknowledged writes from one table. */
     private record Signs(List<Long> forcedTabletIds, List<LostWrites> losses) {
@@ -112,31 +95,29 @@ final class DroppedWrites {
         }
     }
 
-    DroppedWrites(
-            Environment environment, Cluster cluster, Worker writer, AsideFolder aside, BooleanSupplier isDiskFull) {
+    DroppedWrites(Environment environment, Cluster cluster, Worker writer, AsideFolder aside, UnlistedFiles unlisted) {
         this.environment = environment;
         this.cluster = cluster;
-        this.controllers = new ControllerChannel(environment, cluster);
         this.writer = writer;
         this.aside = aside;
-        this.isDiskFull = isDiskFull;
+        this.unlisted = unlisted;
     }
 
     void start() {
-        environment
-                .loop()
-                .schedule(
-                        INTERVAL,
-                        () -> writer.call(this::unlisted)
-                                .thenCompose(this::review)
-                                .whenComplete((_, _) -> start()));
+        unlisted.watch(KIND, (files, losses) -> {
+            Catalog catalog = cluster.catalog();
+            return writer.call(() -> listSuspects(files, catalog, losses));
+        });
     }
 
     /** Writes a file for each table, however many of its tablets had an election. Entries without writes need none. */
     CompletableFuture<Void> keep(List<DroppedEntries> dropped) {
         Catalog catalog = cluster.catalog();
-        String pattern = "dropped-%016d-of-table-%%d-%x.writes"
-                .formatted(environment.wallClockMicros(), environment.random().nextInt());
+        String pattern = "%s-%016d-of-table-%%d-%x.writes"
+                .formatted(
+                        KIND,
+                        environment.wallClockMicros(),
+                        environment.random().nextInt());
         return writer.run(() -> {
             for (boolean suspect : List.of(true, false)) {
                 for (var table : writesByTable(dropped, suspect).entrySet()) {
@@ -188,36 +169,6 @@ final class DroppedWrites {
                         KeptRows.tableName(header.build()));
     }
 
-    /** Newest first. */
-    private List<Unlisted> unlisted() throws IOException {
-        return aside.names().reversed().stream()
-                .map(UNLISTED::matcher)
-                .filter(Matcher::matches)
-                .map(name -> new Unlisted(
-                        name.group(), name.group(1), Long.parseLong(name.group(2)), Long.parseLong(name.group(3))))
-                .toList();
-    }
-
-    /** Without the controllers' list of losses no file expires, and only the bounds delete any. */
-    private CompletableFuture<Void> review(List<Unlisted> files) {
-        if (files.isEmpty()) {
-            return Futures.done();
-        }
-        return controllers
-                .call(KeeperMethods.LIST_LOST_WRITES, Empty.getDefaultInstance(), INTERVAL)
-                .thenApply(list -> Optional.of(list.getLossesList()))
-                .exceptionally(_ -> Optional.empty())
-                .thenCompose(losses -> {
-                    Catalog catalog = cluster.catalog();
-                    long expiredMicros = losses.isEmpty()
-                            ? 0
-                            : cluster.believedMicros(environment.wallClockMicros(), LIFE_MICROS) - LIFE_MICROS;
-                    long maxBytes = isDiskFull.getAsBoolean() ? MAX_BYTES_ON_A_FULL_DISK : MAX_BYTES;
-                    return writer.run(() ->
-                            prune(listSuspects(files, catalog, losses.orElse(List.of())), expiredMicros, maxBytes));
-                });
-    }
-
     /** Gives the files that stay unlisted. */
     private List<Unlisted> listSuspects(List<Unlisted> files, Catalog catalog, List<LostWrites> losses)
             throws IOException {
@@ -249,17 +200,6 @@ final class DroppedWrites {
         } catch (IOException unreadable) {
             LOG.warn("{} cannot be compared with the lost writes: {}", file.name(), unreadable.toString());
             return true;
-        }
-    }
-
-    private void prune(List<Unlisted> newestFirst, long expiredMicros, long maxBytes) throws IOException {
-        long bytes = 0;
-        int count = 0;
-        for (Unlisted file : newestFirst) {
-            bytes += aside.size(file.name());
-            if (++count > MAX_FILES || bytes > maxBytes || file.madeMicros() < expiredMicros) {
-                aside.discard(file.name());
-            }
         }
     }
 }

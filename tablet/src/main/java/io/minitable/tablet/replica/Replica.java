@@ -125,9 +125,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             return CompletableFuture.failedFuture(mayBeOutdated());
         }
         CommitPart part = tablet.parts().get(step.getCommit());
-        boolean aborts = (step.hasTell() || step.hasDecide()) && CommitProposer.timestampOf(step) == 0;
-        return aborts && part != null && part.state() == CommitPart.State.HELD && leading()
-                ? replicas.beforeDropping(this, part).thenCompose(_ -> commits.step(key, step))
+        return step.getTell().hasDoubt() && part != null && part.state() == CommitPart.State.HELD && leading()
+                ? replicas.droppedParts()
+                        .keep(this, part, step.getTell().getDoubt())
+                        .thenCompose(_ -> commits.step(key, step))
                 : commits.step(key, step);
     }
 

@@ -84,7 +84,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private int rewinds;
     private final List<Runnable> changeListeners = new ArrayList<>();
     private final List<Consumer<Replica>> commitListeners = new ArrayList<>();
-    private BiFunction<Replica, CommitPart, CompletableFuture<Void>> keeperOfParts = (_, _) -> Futures.done();
+    private @Nullable DroppedParts droppedParts;
     private RowGuard guard = new RowGuard() {};
     private Function<List<DroppedEntries>, CompletableFuture<Void>> keeperOfWrites = _ -> Futures.done();
 
@@ -143,13 +143,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         keeperOfWrites = taker;
     }
 
-    /** Names who sees a held part before a leader here drops it. Call it before any group has had a turn. */
-    void keepPartsWith(BiFunction<Replica, CommitPart, CompletableFuture<Void>> taker) {
-        keeperOfParts = taker;
+    /** Names who sees a held part before a leader here drops it in doubt. Call it before any group has had a turn. */
+    void keepPartsWith(DroppedParts keeperOfParts) {
+        droppedParts = keeperOfParts;
     }
 
-    CompletableFuture<Void> beforeDropping(Replica leader, CommitPart held) {
-        return keeperOfParts.apply(leader, held);
+    DroppedParts droppedParts() {
+        return Objects.requireNonNull(droppedParts);
     }
 
     /** Names who takes the replicas of absorbed keys off this node. Call it before any group has had a turn. */

@@ -52,6 +52,7 @@ final class CommitValidation {
                 require(
                         (outcome.getKind() == CommitOutcome.Kind.COMMITTED) == (outcome.getCommitTimestamp() != 0),
                         "an outcome has a timestamp if, and only if, it is a commit");
+                require(!outcome.hasDoubt() || outcome.getCommitTimestamp() == 0, "only an abort can be in doubt");
                 requireTime(outcome.getCommitTimestamp(), clock);
             }
             case RENEW, ALL_TOLD -> {}

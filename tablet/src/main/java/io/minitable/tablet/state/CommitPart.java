@@ -65,6 +65,11 @@ public final class CommitPart {
         return record.getBeganAt();
     }
 
+    /** The tablet's time when it was first staged. */
+    public long madeAt() {
+        return record.getMadeAt();
+    }
+
     /** With its home and its deadline. Empty unless it has been held. */
     public Hold hold() {
         return record.getHold();

@@ -10,6 +10,8 @@ import io.minitable.protocol.Decide;
 import io.minitable.protocol.OutcomeRecord;
 import io.minitable.protocol.Stage;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletRecord;
+import io.minitable.rpc.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,10 @@ final class EntrySteps {
             }
             case DECIDE -> {
                 outcome = decide(logged, part);
-                tell(part, outcome);
+                // A part that is dropped in doubt is set aside first, so it waits to be told.
+                if (!outcome.hasDoubt()) {
+                    tell(part, outcome);
+                }
             }
             case TELL -> tell(part, step.getTell());
             case ALL_TOLD -> outcomes.noteAllTold(step.getCommit());
@@ -87,23 +92,42 @@ final class EntrySteps {
         }
     }
 
-    /** A fence waits for the home's own part, so without that nothing would keep the home until the others are told. */
+    /**
+     * The home commits only while its own part is held, and only on the branch that held it. So of all the histories that go on from
+     * the hold, just one can commit, and an abort in that one is beyond doubt. A fence waits for that part too, which keeps the home
+     * until the others are told.
+     */
     private CommitOutcome decide(TabletCommand.Commits.Step logged, @Nullable CommitPart own) {
         CommitId commit = logged.getStep().getCommit();
         Decide decide = logged.getStep().getDecide();
+        boolean isUnbroken = own != null && own.heldAt() != 0 && own.record().getHeldOnBranch() == entry.getBranchId();
         CommitOutcome standing = outcomes.standing(commit, decide.getDeadline(), time);
         if (standing != null) {
-            return standing;
+            return isUnbroken || outcomes.get(commit) != null ? standing : doubted(standing, logged);
         }
         OutcomeRecord.Builder record = OutcomeRecord.newBuilder()
                 .setCommit(commit)
                 .setHomeKey(logged.getKey())
                 .setDeadline(decide.getDeadline())
-                .setOutcome(Outcomes.ABORTED);
-        if (own != null && own.state() == CommitPart.State.HELD && own.heldAt() <= decide.getCommitTimestamp()) {
+                .setOutcome(isUnbroken ? Outcomes.ABORTED : doubted(Outcomes.ABORTED, logged));
+        if (isUnbroken && isHeldFor(own, decide)) {
             record.setOutcome(Outcomes.committedAt(decide.getCommitTimestamp())).addAllUntold(decide.getPartsList());
         }
         outcomes.add(record.build());
         return record.getOutcome();
+    }
+
+    private static boolean isHeldFor(@Nullable CommitPart own, Decide decide) {
+        return own != null && own.state() == CommitPart.State.HELD && own.heldAt() <= decide.getCommitTimestamp();
+    }
+
+    private CommitOutcome doubted(CommitOutcome abort, TabletCommand.Commits.Step logged) {
+        long history = tablet.record().getHistoriesList().stream()
+                .filter(absorbed -> Messages.range(absorbed.getKeys()).contains(Key.from(logged.getKey())))
+                .mapToLong(TabletRecord.KeysHistory::getHistory)
+                .reduce(tablet.record().getHistory(), Math::max);
+        return abort.toBuilder()
+                .setDoubt(CommitOutcome.Doubt.newBuilder().setHistory(history))
+                .build();
     }
 }

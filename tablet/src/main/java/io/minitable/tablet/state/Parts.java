@@ -162,6 +162,7 @@ public final class Parts {
                 part,
                 part.record().toBuilder()
                         .setHold(Formats.copy(Hold.parser(), hold))
+                        .setHeldOnBranch(entry.getBranchId())
                         .setHeldAt(Math.max(ahead, Math.max(time, hold.getAfterTimestamp()) + 1)));
     }
 

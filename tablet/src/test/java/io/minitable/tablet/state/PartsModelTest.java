@@ -288,7 +288,8 @@ class PartsModelTest {
     private void decide(Commit commit, long timestamp) {
         commit.outcome = send(key(commit.requests.homeKey()), commit.requests.decide(timestamp))
                 .getOutcome();
-        assertThat(commit.outcome).isEqualTo(timestamp == 0 ? ABORTED : CommitRequests.committedAt(timestamp));
+        assertThat(commit.outcome.toBuilder().clearDoubt().build())
+                .isEqualTo(timestamp == 0 ? ABORTED : CommitRequests.committedAt(timestamp));
         if (timestamp != 0) {
             commit.staged.values().forEach(mutation -> mirror(mutation, timestamp));
         }

@@ -29,6 +29,7 @@ import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.tablet.CommitRequests;
+import io.minitable.tablet.Requests;
 import io.minitable.tablet.storage.MemoryStore;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -36,6 +37,10 @@ import org.junit.jupiter.api.Test;
 
 /** One rule of a tablet's side of atomic commits in each case. */
 class PartsTest {
+    private static final CommitOutcome DOUBTED = ABORTED.toBuilder()
+            .setDoubt(CommitOutcome.Doubt.newBuilder().setHistory(Requests.TABLET))
+            .build();
+
     private static final long DEADLINE = 1_000_000;
     private static final long LOCKED = -Mutation.Refusal.LOCKED_KEY_VALUE;
 
@@ -229,9 +234,24 @@ class PartsTest {
     }
 
     @Test
+    void aHomeCommitsOnlyOnTheBranchThatHeldItsPartAndThatPartThenWaitsToBeTold() {
+        long heldAt = driver.stage(10, commit.stageAndHold(put(1, "a"))).state().getHeldAt();
+
+        var answer =
+                (WriteResult.Staged) driver.apply(TabletDriver.stepEntry(20, Requests.key(1), commit.decide(heldAt))
+                                .setBranchId(7))
+                        .getFirst();
+
+        assertThat(answer.state().getOutcome()).isEqualTo(DOUBTED);
+        assertThat(driver.tablet.parts().hasPromises()).isTrue();
+        driver.step(30, 1, commit.tell(DOUBTED));
+        assertThat(driver.tablet.parts().hasPromises()).isFalse();
+    }
+
+    @Test
     void aHomeCommitsNothingAtItsDeadlineOrWithoutItsOwnPartHeld() {
         driver.stage(10, rival.stage(put(2, "b")));
-        assertThat(driver.step(20, 1, rival.decide(100)).getOutcome()).isEqualTo(ABORTED);
+        assertThat(driver.step(20, 1, rival.decide(100)).getOutcome()).isEqualTo(DOUBTED);
 
         driver.stage(30, commit.stageAndHold(put(1, "a")));
         assertThat(driver.step(DEADLINE, 1, commit.decide(100)).getOutcome()).isEqualTo(ABORTED);
