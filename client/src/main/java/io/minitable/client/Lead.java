@@ -17,7 +17,10 @@ final class Lead {
     private static final long MICROS_A_PART = 100;
     private static final long MAX_SLACK_MICROS = 2_000_000;
 
-    private long meanMicros = 16_000;
+    /** Each commit waits for its lead, so a long one that only faded would outlast its cause by minutes. */
+private static final long MOST_TIMES_THE_LAST = 16;
+
+private long meanMicros = 16_000;
     private long deviationMicros = 6_000;
 
     /**
@@ -40,5 +43,11 @@ final class Lead {
         long error = Math.min(nanos / 1_000, usualMicros()) - meanMicros;
         meanMicros += error / 8;
         deviationMicros += (Math.abs(error) - deviationMicros) / 8;
+        long mostMicros = Math.max(MIN_MICROS, MOST_TIMES_THE_LAST * nanos / 1_000);
+        long usualMicros = usualMicros();
+        if (usualMicros > mostMicros) {
+            meanMicros = meanMicros * mostMicros / usualMicros;
+            deviationMicros = deviationMicros * mostMicros / usualMicros;
+        }
     }
 }

@@ -373,6 +373,22 @@ class CoordinatorTest {
     }
 
     @Test
+    void theLeadIsShortAgainAfterOneQuickDecision() {
+        scene.network.setConditions(new VirtualNetwork.Conditions(Duration.ofMillis(100), 0, 0, 0, Duration.ZERO));
+        for (int i = 0; i < 10; i++) {
+            world.await(app.commit(SAMPLED, i, SPREAD));
+        }
+        scene.cluster.heal();
+        scene.runMillis(3_000);
+        world.await(app.commit(SAMPLED, 1, SPREAD));
+        long startNanos = world.nowNanos();
+
+        world.await(app.commit(SAMPLED, 2, SPREAD));
+
+        assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(250));
+    }
+
+    @Test
     void theLeadGrowsUntilASlowNetworkCommitsAtTheFirstTry() {
         scene.network.setConditions(new VirtualNetwork.Conditions(Duration.ofMillis(30), 0, 0, 0, Duration.ZERO));
         for (int i = 0; i < 20; i++) {
