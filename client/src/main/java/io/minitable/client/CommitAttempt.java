@@ -255,7 +255,7 @@ public final class CommitAttempt {
         return run(() -> {
             requireNotCommitting();
             isCommitting = true;
-            boolean isAll = parts == null && home == null && !writes.isEmpty();
+            boolean isAll = parts == null && home == null && !writes.isEmpty() && !history.hasRestarted();
             return (isAll ? commitAtOnce(writes) : commitInSteps(writes, home)).thenApply(result -> {
                 isCommitting = false;
                 if (result instanceof CommitResult.Committed) {
@@ -322,9 +322,14 @@ public final class CommitAttempt {
 
     private CompletableFuture<OptionalLong> holdAndDecide(Hold hold, Decision.Home home) {
         var holds = new Holds(coordinator.loop());
-        return parts().hold(hold, holds).thenCompose(_ -> {
-            holds.requireAll(parts().tally());
-            return new Decision(coordinator, history, parts(), hold, home).commit(holds);
-        });
+        return parts().hold(hold, holds)
+                .thenRun(() -> holds.requireAll(parts().tally()))
+                .whenComplete((_, trouble) -> {
+                    // A part that was held early may have aborted the rest before they could answer.
+                    if (trouble != null) {
+                        history.noteMiss(holds.elapsedNanos());
+                    }
+                })
+                .thenCompose(_ -> new Decision(coordinator, history, parts(), hold, home).commit(holds));
     }
 }

@@ -47,7 +47,12 @@ final class CommitHistory {
         return lastEarlierWrite;
     }
 
-    /** How often its decision has come too late. */
+    /** Then its own locks may still be in the way of a try in one round. */
+    boolean hasRestarted() {
+        return conflicts + otherRestarts > 0;
+    }
+
+    /** How often its holds or its decision have come too late. */
     int misses() {
         return misses;
     }

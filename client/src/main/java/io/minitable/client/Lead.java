@@ -18,9 +18,9 @@ final class Lead {
     private static final long MAX_SLACK_MICROS = 2_000_000;
 
     /** Each commit waits for its lead, so a long one that only faded would outlast its cause by minutes. */
-private static final long MOST_TIMES_THE_LAST = 16;
+    private static final long MOST_TIMES_THE_LAST = 16;
 
-private long meanMicros = 16_000;
+    private long meanMicros = 16_000;
     private long deviationMicros = 6_000;
 
     /**

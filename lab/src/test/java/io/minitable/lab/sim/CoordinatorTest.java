@@ -20,6 +20,7 @@ import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.lab.sim.CommitScene.Program;
 import io.minitable.protocol.CommitId;
@@ -370,6 +371,33 @@ class CoordinatorTest {
         world.await(app.commit(SAMPLED, 1, SPREAD));
 
         assertThat(attempts).hasSize(3);
+    }
+
+    /** One part gives up and aborts the others before they answer, so the coordinator never comes to decide. */
+    @Test
+    void aCommitWhoseHoldsAreSlowGetsALongerLeadToo() {
+        List<Long> leads = new ArrayList<>();
+        scene.network.hold(packet -> {
+            boolean isSlow = app.sent(packet, StepCase.HOLD)
+                    && Key.from(((CommitRequest) packet.message()).getKey()).equals(Key.of(SPREAD[0]));
+            if (isSlow) {
+                leads.add(((CommitRequest) packet.message()).getStep().getHold().getLeadMicros());
+                world.schedule(Duration.ofMillis(300).toNanos(), () -> scene.network.release(packet::equals));
+            }
+            return isSlow;
+        });
+
+        world.await(commitInSteps(app.client.beginCommit()));
+
+        assertThat(leads).hasSize(3).isSorted();
+    }
+
+    private CompletableFuture<CommitResult> commitInSteps(CommitAttempt attempt) {
+        return attempt.stage(puts(app.sampled, 1, SPREAD))
+                .thenCompose(_ -> attempt.commit(List.of()))
+                .exceptionallyCompose(failure -> MinitableException.from(failure) instanceof RestartCommitException
+                        ? commitInSteps(attempt.next())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     @Test
