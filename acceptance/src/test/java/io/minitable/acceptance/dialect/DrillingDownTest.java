@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,34 @@ class DrillingDownTest {
                             assertThat(Answer.of(pair.actual(), sql).state()).isEqualTo("54000"));
             settings.execute("SET minitable.allow_large_scans = on");
             assertThat(queries(true)).isNotEmpty().flatMap(pair::differences).isEmpty();
+        }
+    }
+
+    @Test
+    void aBlockThatHasWrittenToTheTablesReadsAsFewKeys() throws IOException, SQLException {
+        try (Pair pair = connect("off")) {
+            pair.run(
+                    "BEGIN",
+                    "DELETE FROM drill_docs WHERE url LIKE 'h1/1%' OR url = 'h0'",
+                    "UPDATE drill_docs SET status = 500 WHERE host = 'h35' AND bytes > 500",
+                    "INSERT INTO drill_docs (url, status, bytes) VALUES ('gone/1', 200, 1), ('h3/new', 404, 2)",
+                    "INSERT INTO drill_links VALUES ('h1/2', 'h3/new'), ('h3/new', 'h35/7')",
+                    "DELETE FROM drill_events WHERE id IN (-1000, -999, 0, 7)",
+                    "INSERT INTO drill_list VALUES ('h3/new', 6)",
+                    "SAVEPOINT written");
+            List<String> small = new ArrayList<>(queries(false));
+            small.add("SELECT id FROM drill_events ORDER BY id LIMIT 3");
+            small.add("SELECT count(*) FROM (SELECT FROM drill_docs WHERE status = 200 LIMIT 5) first");
+
+            assertThat(small)
+                    .flatMap(sql -> {
+                        pair.run("ROLLBACK TO written");
+                        return pair.differences(sql);
+                    })
+                    .isEmpty();
+            assertThat(Answer.of(pair.actual(), "SELECT count(*) FROM drill_docs")
+                            .state())
+                    .isEqualTo("54000");
         }
     }
 

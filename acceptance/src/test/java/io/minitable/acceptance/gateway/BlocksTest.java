@@ -177,16 +177,63 @@ class BlocksTest {
     }
 
     @Test
-    void anyOtherWayToSeeTheBlocksWritesIsRefused() throws Exception {
+    void aRowThatAScanHasChangedOrShownThroughAPatchIsACondition() throws Exception {
+        load("INSERT INTO %s VALUES (3, 30)");
+        assertThat(load("UPDATE %s SET n = n + 1 WHERE n > 10")).isEqualTo(2);
+        other.run(named("UPDATE %s SET n = 0 WHERE id = 2"));
+        loader.refuses("40001", "COMMIT");
+
+        other.run(named("ALTER TABLE %s ADD m integer DEFAULT 0"));
+        load("UPDATE %s SET m = 1 WHERE id = 1");
+        assertThat(own("SELECT sum(n) FROM %s WHERE m = 1")).isEqualTo("10");
+        other.run(named("UPDATE %s SET n = 12 WHERE id = 1"));
+        loader.refuses("40001", "COMMIT");
+
+        assertThat(rows()).isEqualTo("1|12|0 2|0|0");
+    }
+
+    @Test
+    void aBlockSeesWhatOthersCommitBesideItsOwnRows() throws Exception {
+        load("INSERT INTO %s VALUES (3, 30)");
+        other.run(named("INSERT INTO %s VALUES (4, 40)"));
+
+        assertThat(own("SELECT id FROM %s ORDER BY id")).isEqualTo("1 2 3 4");
+        assertThat(own("SELECT id FROM %s WHERE id > 3 AND _commit_ts > 0")).isEqualTo("4");
+    }
+
+    @Test
+    void nothingIsComputedFromAStoredRowThatTheBlockHasReplaced() throws Exception {
+        other.run(named("INSERT INTO %s VALUES (0, 0), (4, 0)"));
+        load("DELETE FROM %s WHERE id = 0");
+        load("UPDATE %s SET n = 5 WHERE n = 0");
+
+        assertThat(own("SELECT id FROM %s WHERE 100 / n > 5 ORDER BY id")).isEqualTo("1 4");
+        assertThat(own("SELECT id FROM %s WHERE 100 / id > 25 ORDER BY 100 / n LIMIT 1"))
+                .isEqualTo("2");
+        assertThat(own("SELECT sum(100 / n) FROM %s")).isEqualTo("35");
+        assertThat(load("DELETE FROM %s WHERE 100 / n = 20")).isOne();
+    }
+
+    @Test
+    void aLargeBlockIsReadWhole() throws Exception {
+        load("INSERT INTO %s SELECT i, 1 FROM generate_series(3, 300000) i");
+
+        assertThat(own("SELECT count(*), sum(n) FROM %s")).isEqualTo("300000|300028");
+        assertThat(load("DELETE FROM %s WHERE id %% 1000 = 1")).isEqualTo(300);
+        assertThat(own("SELECT count(*) FROM %s")).isEqualTo("299700");
+    }
+
+    @Test
+    void theBlocksWritesHaveNoTimestampAndAreInNoSample() throws Exception {
         for (String reader : List.of(
-                "SELECT count(*) FROM %s",
                 "SELECT _commit_ts FROM %s WHERE id = 3",
-                "EXPLAIN ANALYZE SELECT * FROM %s",
+                "SELECT max(_commit_ts) FROM %s",
+                "SELECT count(*) FROM %s TABLESAMPLE BERNOULLI (100)",
+                "DELETE FROM %s WHERE _commit_ts > 0",
+                "UPDATE %1$s SET n = 0 WHERE _commit_ts > (SELECT min(n) FROM %1$s)",
                 "UPDATE %s SET n = n + 1 WHERE id = 3 AND _commit_ts > 0",
                 "DELETE FROM %1$s WHERE id = 1; DELETE FROM %1$s WHERE id = 3 AND _commit_ts = 1",
                 "DELETE FROM %s WHERE id = 3 AND _commit_ts = 1",
-                "DELETE FROM %s WHERE n = 30",
-                "INSERT INTO %1$s SELECT id + 10, n FROM %1$s",
                 "INSERT INTO %s VALUES (4, 40) RETURNING _commit_ts",
                 "ALTER TABLE %s ADD COLUMN more integer")) {
             load("INSERT INTO %s VALUES (3, 30)");

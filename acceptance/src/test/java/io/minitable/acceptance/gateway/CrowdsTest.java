@@ -70,6 +70,27 @@ class CrowdsTest {
                                 .isZero()));
     }
 
+    @Test
+    void theOwnRowsThatABlocksQueriesReadAreCounted() throws SQLException {
+        Sql block = connect("minitable");
+        block.run("BEGIN; UPDATE pages SET status = 0; SAVEPOINT written");
+        String query = "SELECT max(length(body)) FROM pages WHERE status = 0";
+
+        assertThat(Sql.fails("53200", () -> {
+                            for (int i = 0; i < 100; i++) {
+                                block.run("DECLARE open" + i + " CURSOR FOR " + query);
+                            }
+                            return "all were opened";
+                        })
+                        .getMessage())
+                .contains("the rows that this transaction has written");
+
+        block.run("ROLLBACK TO written; CLOSE ALL");
+        assertThat(block.run("DELETE FROM pages WHERE id < (" + query + ") / 100000"))
+                .isEqualTo(8);
+        assertThat(block.rows(query)).isEqualTo("900000");
+    }
+
     private Sql connect(String database) throws SQLException {
         sessions.add(new Sql(cluster.connect(0, database)));
         return sessions.getLast();

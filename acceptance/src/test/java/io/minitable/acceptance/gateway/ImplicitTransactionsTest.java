@@ -65,6 +65,8 @@ class ImplicitTransactionsTest {
             22012 # UPDATE t@ SET n = n - 10 RETURNING 1 / n
             22012 # UPDATE t@ SET n = n + 1 WHERE id = 1; DELETE FROM t@ WHERE id = 2; SELECT 1 / 0
             22012 # INSERT INTO t@ VALUES (3, 0) RETURNING id; SELECT n FROM t@ WHERE id = 3; SELECT 1 / 0
+            22012 # INSERT INTO t@ VALUES (3, 0); SELECT count(*) FROM t@; UPDATE t@ SET n = 1 WHERE n < 15; SELECT 1 / 0
+            22012 # TRUNCATE t@; INSERT INTO t@ VALUES (3, 0); INSERT INTO t@ SELECT id + 1, n FROM t@; SELECT 1 / n FROM t@
             23505 # DELETE FROM t@ WHERE n = 10; INSERT INTO t@ VALUES (2, 0)
             23505 # TRUNCATE t@; INSERT INTO t@ VALUES (1, 0); INSERT INTO t@ VALUES (1, 1)
             42P01 # INSERT INTO t@ VALUES (3, 0); SELECT * FROM missing@
@@ -108,6 +110,9 @@ class ImplicitTransactionsTest {
             INSERT INTO t@ VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET n = t@.n + 1; DELETE FROM t@ WHERE id = 1 \
                     # INSERT INTO t@ VALUES (3, 30) # 1 1 # 2|20 3|31
             UPDATE t@ SET n = n + 1 WHERE id = 1; DELETE FROM t@ WHERE id = 1 AND n > 11 # UPDATE t@ SET n = 11 # 1 1 # 2|11
+            INSERT INTO t@ VALUES (3, 30); UPDATE t@ SET n = n + 1 WHERE n > 10 # UPDATE t@ SET n = 5 # 1 1 # 1|5 2|5 3|31
+            INSERT INTO t@ VALUES (1, 50) ON CONFLICT (id) DO UPDATE SET n = excluded.n; UPDATE t@ SET n = n + 1 WHERE n > 30 \
+                    # DELETE FROM t@ WHERE id = 1 # 1 1 # 1|51 2|20
             DELETE FROM t@ WHERE id = 1; INSERT INTO t@ VALUES (1, 0) # DELETE FROM t@ # 0 1 # 1|0
             UPDATE t@ SET n = n + (SELECT max(n) FROM t@) WHERE id IN (SELECT id FROM t@) # UPDATE t@ SET n = 0 WHERE id = 1 # 2 # 1|20 2|40
             INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = n + 1 WHERE id = 1 # TRUNCATE t@ # 1 0 # 3|0

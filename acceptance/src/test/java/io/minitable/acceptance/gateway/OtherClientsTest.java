@@ -68,6 +68,13 @@ class OtherClientsTest {
                 .endsWith("passed\n");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"psycopg", "psycopg2"})
+    void theOrmAndPandasReadTheirOwnWrites(String driver) throws Exception {
+        assertThat(run(PYTHON, SCRIPTS.resolve("use_orm.py").toString(), driver))
+                .endsWith("passed\n");
+    }
+
     @Test
     void psycopgAndPandasWriteInTheirOwnTransactions() throws Exception {
         assertThat(run(PYTHON, SCRIPTS.resolve("use_loaders.py").toString())).endsWith("passed\n");

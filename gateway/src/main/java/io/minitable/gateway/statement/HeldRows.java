@@ -2,16 +2,20 @@ package io.minitable.gateway.statement;
 
 import io.minitable.client.Row;
 import io.minitable.core.Key;
-import java.util.List;
-import java.util.function.Consumer;
+import io.minitable.sql.rewrite.KeySelection;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** The writes to one table that a {@link HeldBlock} keeps. */
 public interface HeldRows extends AutoCloseable {
     /** Whether the transaction has written this key. */
     boolean has(Key key);
 
-    /** The rows of these keys as the transaction has left them, which for other keys are the stored ones. Absent rows are left out. */
-    void read(StatementContext context, List<Key> keys, Consumer<Row> reader);
+    /** Whether it has written one of these. */
+    boolean hasAny(KeySelection keys);
+
+    /** Shows each of these keys that the transaction has written, with the row that it has left there, if any. */
+    void read(StatementContext context, KeySelection keys, BiConsumer<Key, Optional<Row>> reader);
 
     /** How much is held, which is 0 for nothing. */
     long sizeBytes();

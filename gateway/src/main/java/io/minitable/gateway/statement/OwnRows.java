@@ -1,175 +1,206 @@
 package io.minitable.gateway.statement;
 
-import io.minitable.core.Key;
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.query.execute.ReadSettings;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.KeySelection;
-import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
+import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a query see what its transaction has written, which no tablet has. It can where the query picks such a table's rows by their whole
- * keys. The scan is then replaced by those rows:
- *
- * <pre>
- * Filter(id IN (1, 2))          Filter(id IN (1, 2))
- *   Scan(t)               ->      Scan(the rows 1 and 2, as the transaction has left them)
- * </pre>
+ * Makes a query see what its transaction has written, which no tablet has. Each scan that could meet a written key gets an {@link
+ * Overlay}: the stored rows without the held keys, together with the held rows. Those are copied when the query starts, so neither a cursor
+ * nor a write sees what is written afterwards. They count against the gateway's memory until this is closed.
  */
 final class OwnRows implements AutoCloseable {
-    static final OwnRows NONE = new OwnRows(Map.of(), () -> {});
-
     /** Rows up to this size are not counted, so that small statements never depend on the budget. */
-    private static final long FREE_BYTES = 2 << 20;
+    private static final long FREE_BYTES = 256 << 10;
 
-    private final Map<Relation, Relation> byScan;
-    private final Runnable release;
+    /** A row's array, and the one that carries it into the engine. */
+    private static final int ROW_OVERHEAD_BYTES = 64;
 
-    private OwnRows(Map<Relation, Relation> byScan, Runnable release) {
-        this.byScan = byScan;
-        this.release = release;
+    /** What the rows are read for. */
+    enum Purpose {
+        QUERY,
+        /** A scan for the rows to change, which takes their commit timestamps only as the changes' conditions. */
+        CHANGES,
+        /** Several queries that are made of the parts of one, and may use any column. */
+        PARTS
     }
 
-    /** Reads the rows. Fails with 0A000 if a block's query cannot see them. An implicit block is committed instead. */
-    static OwnRows of(StatementContext context, Relation query, ReadSettings reads) {
-        HeldBlock held = context.held();
-        if (held.isEmpty()) {
-            return NONE;
-        }
-        Map<Relation.Scan, Set<Key>> wanted = new LinkedHashMap<>();
-        Optional<String> unseen = pickKeys(context, query, reads, wanted);
-        if (unseen.isEmpty()) {
-            return wanted.isEmpty() ? NONE : read(context, wanted);
-        } else if (held.isImplicit()) {
-            context.commitEarly();
-            return NONE;
-        }
-        throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                "this statement would have to see the block's own changes to \"" + unseen.get()
-                        + "\", which are held until COMMIT",
-                "Read those rows by their whole keys, without _commit_ts or a sample, or commit first.");
+    private final StatementContext context;
+    private final Map<Relation.Scan, Overlay> byScan = new HashMap<>();
+    private @Nullable Claim claim;
+    private long heapBytes;
+
+    private OwnRows(StatementContext context) {
+        this.context = context;
     }
 
-    /** Finds the keys of each scan that meets the transaction's writes. Returns the name of a table for which that is not enough. */
-    private static Optional<String> pickKeys(
-            StatementContext context, Relation query, ReadSettings reads, Map<Relation.Scan, Set<Key>> wanted) {
-        HeldBlock held = context.held();
-        // A snapshot that began now would be without the writes, even once they have been committed.
-        boolean seesNone = context.session().transaction().isRepeatable();
-        List<Relation.Scan> scans = Trees.scans(query).stream()
-                .filter(scan -> scan.table() instanceof Table.Stored table
-                        && (seesNone
-                                || HeldDefinitions.isHeld(table.id())
-                                || held.rowsOf(table.id()).isPresent()))
-                .distinct()
-                .toList();
-        if (scans.isEmpty()) {
-            return Optional.empty();
-        }
-        List<Relation> operators = Trees.operators(PushFiltersDown.apply(query));
-        for (Relation.Scan scan : scans) {
-            var table = (Table.Stored) scan.table();
-            Optional<Set<Key>> keys = keysOf(scan, table.schema(), operators);
-            if (seesNone || keys.isEmpty()) {
-                return Optional.of(table.name());
-            }
-            boolean isOwn = held.hasAny(table.id(), List.copyOf(keys.get()));
-            if (!isOwn && !HeldDefinitions.isHeld(table.id())) {
-                continue;
-            }
-            if (scan.samplePercent() != null
-                    || reads.sample() != null
-                    || reads.readAt().isPresent()
-                    || held.rowsOf(table.id()).filter(HeldRows::isRevisable).isPresent()
-                    || (isOwn && Trees.containsScalar(query, scan.columns().getLast()::equals))) {
-                return Optional.of(table.name());
-            }
-            wanted.put(scan, keys.get());
-        }
-        return Optional.empty();
-    }
-
-    /** Empty unless each use of the scan is under a condition on the whole key. */
-    private static Optional<Set<Key>> keysOf(Relation.Scan scan, TableSchema schema, List<Relation> operators) {
-        Set<Key> keys = new TreeSet<>();
-        long uses = operators.stream().filter(scan::equals).count();
-        for (Relation operator : operators) {
-            if (operator instanceof Relation.Filter filter && filter.input().equals(scan)) {
-                KeySelection picked = KeySelection.of(schema, scan.columns(), Scalars.conjuncts(filter.condition()));
-                if (!picked.isPoints()) {
-                    return Optional.empty();
-                }
-                keys.addAll(picked.keys());
-                uses--;
-            }
-        }
-        return uses == 0 && operators.contains(scan) ? Optional.of(keys) : Optional.empty();
-    }
-
-    private static OwnRows read(StatementContext context, Map<Relation.Scan, Set<Key>> wanted) {
-        Map<Relation, Relation> byScan = new HashMap<>();
-        Claim claim = context.services().memory().claim(Use.KEPT);
-        var bytes = new AtomicLong();
+    /** Reads the rows. Fails if a block's query cannot see them, or they do not fit. An implicit block is committed instead. */
+    static OwnRows of(StatementContext context, Relation query, ReadSettings reads, Purpose purpose) {
+        var own = new OwnRows(context);
         try {
-            wanted.forEach((scan, keys) -> {
-                var table = (Table.Stored) scan.table();
-                List<@Nullable Object[]> rows = new ArrayList<>();
-                context.held()
-                        .rowsOf(table.id())
-                        .ifPresent(held -> held.read(context, List.copyOf(keys), row -> {
-                            table.schema().requireUndropped(_ -> true, row.dropped());
-                            rows.add(Rows.ofScan(table.schema(), row.key(), row.bytes(), row.commitTimestamp()));
-                            if (bytes.addAndGet(InParallel.sizeBytes(rows.getLast())) > FREE_BYTES) {
-                                claim.require(bytes.get(), "the rows that this transaction has written");
-                            }
-                        }));
-                byScan.put(
-                        scan,
-                        new Relation.Scan(
-                                new Table.Virtual(table.name(), table.columns(), () -> rows), scan.columns(), null));
-            });
+            if (!context.held().isEmpty()) {
+                own.read(query, reads, purpose);
+            }
         } catch (RuntimeException failure) {
-            claim.close();
+            own.giveUp(failure);
+        }
+        return own;
+    }
+
+    /** Lets the rows go. Throws the failure, unless an early commit has made them needless. */
+    void giveUp(RuntimeException failure) {
+        close();
+        if (!context.held().isImplicit()
+                || !(failure instanceof MinitableException refusal
+                        && (refusal.is(SqlState.FEATURE_NOT_SUPPORTED)
+                                || refusal.is(SqlState.OUT_OF_MEMORY)
+                                || refusal.is(SqlState.LIMIT_EXCEEDED)))) {
             throw failure;
         }
-        return new OwnRows(byScan, claim::close);
+        context.commitEarly();
     }
 
-    /** The query, or a part of it, over the rows that were read. */
-    Relation applyTo(Relation query) {
-        return byScan.isEmpty()
-                ? query
-                : Trees.rewrite(
-                        query,
-                        operator ->
-                                operator instanceof Relation.Scan ? byScan.getOrDefault(operator, operator) : operator);
+    private void read(Relation query, ReadSettings reads, Purpose purpose) {
+        HeldBlock held = context.held();
+        Set<Relation.Scan> scans = new LinkedHashSet<>();
+        for (Relation.Scan scan : Trees.scans(query)) {
+            if (scan.table() instanceof Table.Stored table) {
+                if (context.session().transaction().isRepeatable()) {
+                    // A snapshot that began now would be without the writes, even once they have been committed.
+                    throw unseen(table, "at this isolation level");
+                } else if (HeldDefinitions.isHeld(table.id())
+                        || held.rowsOf(table.id()).isPresent()) {
+                    scans.add(scan);
+                }
+            }
+        }
+        if (scans.isEmpty()) {
+            return;
+        }
+        ScanNeeds.of(query, scans).forEach((scan, needs) -> read(scan, needs, reads, purpose));
     }
 
+    private void read(Relation.Scan scan, ScanNeeds needs, ReadSettings reads, Purpose purpose) {
+        var table = (Table.Stored) scan.table();
+        Optional<HeldRows> held = context.held().rowsOf(table.id());
+        KeySelection wanted = needs.keysOf(scan);
+        boolean isNew = HeldDefinitions.isHeld(table.id());
+        if (!isNew && held.filter(rows -> rows.hasAny(wanted)).isEmpty()) {
+            return;
+        } else if (scan.samplePercent() != null
+                || reads.sample() != null
+                || reads.readAt().isPresent()) {
+            throw unseen(table, "in a sample or at minitable.read_at");
+        } else if (held.filter(HeldRows::isRevisable).isPresent()) {
+            throw unseen(table, "while they may be computed again");
+        }
+        int timestamp = scan.columns().size() - 1;
+        boolean showsTimestamp = purpose != Purpose.CHANGES && needs.positions().contains(timestamp);
+        List<Integer> positions = purpose == Purpose.PARTS
+                ? IntStream.rangeClosed(0, timestamp).boxed().toList()
+                : needs.positions();
+        boolean hasStoredSide =
+                !isNew && !(wanted.isPoints() && wanted.keys().stream().allMatch(held.orElseThrow()::has));
+        var overlay = new Overlay(scan, positions, new ArrayList<>(), new ArrayList<>(), hasStoredSide);
+        byScan.put(scan, overlay);
+        TableSchema schema = table.schema();
+        held.ifPresent(rows -> rows.read(context, wanted, (key, row) -> {
+            if (hasStoredSide) {
+                keep(overlay.keys(), key.values(schema.keyTypes()).toArray());
+            }
+            row.ifPresent(own -> {
+                if (showsTimestamp) {
+                    throw StatementContext.noTimestampYet();
+                }
+                schema.requireUndropped(positions::contains, own.dropped());
+                @Nullable Object[] all = Rows.ofScan(schema, key, own.bytes(), own.commitTimestamp());
+                @Nullable Object[] values = new Object[positions.size()];
+                Arrays.setAll(values, i -> all[positions.get(i)]);
+                keep(overlay.rows(), values);
+            });
+        }));
+    }
+
+    private void keep(List<@Nullable Object[]> list, @Nullable Object[] values) {
+        heapBytes += ROW_OVERHEAD_BYTES + InParallel.sizeBytes(values);
+        if (heapBytes > FREE_BYTES) {
+            if (claim == null) {
+                claim = context.services().memory().claim(Use.KEPT);
+            }
+            if (!claim.tryResize(heapBytes)) {
+                throw SqlState.OUT_OF_MEMORY.error(
+                        "the gateway has no memory left for the rows that this transaction has written and now reads",
+                        "Read fewer keys or columns, or commit first.");
+            }
+        }
+        list.add(values);
+    }
+
+    private static MinitableException unseen(Table.Stored table, String where) {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "the block's own changes to \"" + table.name() + "\" cannot be read " + where,
+                "They are held until COMMIT. Read the table exactly and as it is now, or commit first.");
+    }
+
+    /** Whether queries stay as they are. */
+    boolean isEmpty() {
+        return byScan.isEmpty();
+    }
+
+    /** The query, or one that is made of its parts, over the rows that were read. */
     BoundQuery applyTo(BoundQuery query) {
-        return byScan.isEmpty()
-                ? query
-                : new BoundQuery(applyTo(query.relation()), query.parameterTypes(), query.variables());
+        if (isEmpty()) {
+            return query;
+        }
+        // A prepared statement keeps its bound query.
+        Variables variables = query.variables().copy();
+        Set<Relation.Scan> scans = new LinkedHashSet<>(Trees.scans(query.relation()));
+        scans.retainAll(byScan.keySet());
+        Map<Relation, Relation> replacements = new HashMap<>();
+        ScanNeeds.of(query.relation(), scans)
+                .forEach((scan, needs) ->
+                        replacements.put(scan, requireNonNull(byScan.get(scan)).relation(needs, variables)));
+        return new BoundQuery(
+                Trees.rewrite(
+                        query.relation(),
+                        operator -> operator instanceof Relation.Scan
+                                ? replacements.getOrDefault(operator, operator)
+                                : operator),
+                query.parameterTypes(),
+                variables);
     }
 
     @Override
     public void close() {
-        release.run();
+        // A cached plan may outlive the query.
+        byScan.values().forEach(overlay -> {
+            overlay.rows().clear();
+            overlay.keys().clear();
+        });
+        byScan.clear();
+        if (claim != null) {
+            claim.close();
+        }
     }
 }

@@ -54,7 +54,7 @@ public final class Queries {
         return new Plan(bound.parameterTypes(), Plan.textFields("QUERY PLAN"), () -> {
             List<String> lines;
             try (OwnRows own = OwnRows.of(
-                    context, bound.relation(), context.session().settings().reads())) {
+                    context, bound.relation(), context.session().settings().reads(), OwnRows.Purpose.QUERY)) {
                 lines = new ArrayList<>(
                         context.services().queries().explain(own.applyTo(bound), context.queryContext()));
             }

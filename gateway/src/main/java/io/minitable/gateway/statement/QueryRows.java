@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 public final class QueryRows implements Rows {
     private final QueryResult result;
     private final Runnable beforeEach;
+    private final Runnable afterClose;
     private boolean isOneAhead;
 
-    QueryRows(QueryResult result, Runnable beforeEach) {
+    QueryRows(QueryResult result, Runnable beforeEach, Runnable afterClose) {
         this.result = result;
         this.beforeEach = beforeEach;
+        this.afterClose = afterClose;
     }
 
     /** Fetches the first row now. If that fails, these are closed. */
@@ -48,6 +50,10 @@ public final class QueryRows implements Rows {
 
     @Override
     public void close() {
-        result.close();
+        try {
+            result.close();
+        } finally {
+            afterClose.run();
+        }
     }
 }

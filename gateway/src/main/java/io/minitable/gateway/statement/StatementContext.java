@@ -309,15 +309,23 @@ public final class StatementContext {
                 cancellation);
     }
 
-    /** Makes all the statement's queries from now on, which are parts of this one, read one state. The caller closes the result. */
-    public BlockSnapshot pin(Relation query) {
-        try (OwnRows own = OwnRows.of(this, query, session.settings().reads())) {
-            ownRows = own;
-            Relation seen = own.applyTo(query);
-            ownSnapshot = readsStoredTable(seen) ? services.queries().pin(seen, queryContext()) : new BlockSnapshot();
-        }
+    /**
+     * Makes all the statement's queries from now on, which are parts of this one, read one state. The caller closes the result, and calls
+     * {@link #releaseOwnRows}.
+     */
+    public BlockSnapshot pin(BoundQuery query) {
+        ownRows = OwnRows.of(this, query.relation(), session.settings().reads(), OwnRows.Purpose.PARTS);
+        Relation seen = ownRows.applyTo(query).relation();
+        ownSnapshot = readsStoredTable(seen) ? services.queries().pin(seen, queryContext()) : new BlockSnapshot();
         ownPin = Objects.requireNonNullElseGet(session.transaction().pin(), WatermarkPin::new);
         return ownSnapshot;
+    }
+
+    /** Lets go of the transaction's rows that {@link #pin} has copied. */
+    public void releaseOwnRows() {
+        if (ownRows != null) {
+            ownRows.close();
+        }
     }
 
     /** Starts a user's query, and passes on its notices and its watermark. */
@@ -335,6 +343,11 @@ public final class StatementContext {
         return open(query, session.settings().reads().withSample(null));
     }
 
+    /** The same for a scan of the rows to change, if their commit timestamps serve only as the changes' conditions. */
+    public Rows computeChanges(BoundQuery query) {
+        return open(query, session.settings().reads().withSample(null), OwnRows.Purpose.CHANGES);
+    }
+
     /** Starts a query whose rows are to be written: the session's estimates if it reads a part of the rows, and otherwise the source's. */
     public Rows toSave(BoundQuery query) {
         Rate sample = session.settings().reads().sample();
@@ -349,15 +362,6 @@ public final class StatementContext {
     }
 
     private QueryResult start(BoundQuery query, ReadSettings reads) {
-        if (ownRows != null) {
-            return startSeeing(ownRows.applyTo(query), reads);
-        }
-        try (OwnRows own = OwnRows.of(this, query.relation(), reads)) {
-            return startSeeing(own.applyTo(query), reads);
-        }
-    }
-
-    private QueryResult startSeeing(BoundQuery query, ReadSettings reads) {
         LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
         try {
             return services.queries().open(query, queryContext(rename.restrict(reads)));
@@ -367,21 +371,43 @@ public final class StatementContext {
     }
 
     private Rows open(BoundQuery query, ReadSettings reads) {
+        return open(query, reads, OwnRows.Purpose.QUERY);
+    }
+
+    private Rows open(BoundQuery query, ReadSettings reads, OwnRows.Purpose purpose) {
         Optional<List<@Nullable Object[]>> constants = RowExpressions.constantRows(query.relation(), query.variables());
         if (constants.isPresent()) {
             return Rows.of(constants.get());
         }
-        QueryResult result = start(query, reads);
-        var rows = new QueryRows(result, () -> {
+        if (ownRows != null) {
+            return rowsOf(start(ownRows.applyTo(query), reads), () -> {});
+        }
+        OwnRows own = OwnRows.of(this, query.relation(), reads, purpose);
+        boolean isOverlaid = !own.isEmpty();
+        try {
+            return rowsOf(start(own.applyTo(query), reads), own::close);
+        } catch (RuntimeException failure) {
+            if (!isOverlaid) {
+                throw failure;
+            }
+            // The plain query may be able to do more beside the rows, and so stay within a limit.
+            own.giveUp(failure);
+            return rowsOf(start(query, reads), () -> {});
+        }
+    }
+
+    private Rows rowsOf(QueryResult result, Runnable afterClose) {
+        Runnable beforeEach = () -> {
             result.release().ifPresent(this::send);
             markIfAging(result);
-        });
+        };
+        var rows = new QueryRows(result, beforeEach, afterClose);
         if (result.watermark().isEmpty()) {
             // A listing first meets its tablets here, while the statement can still start over with a newer catalog.
             rows = rows.readAhead();
         } else if (!areRowsPutOff) {
             // That judges the answer for the last time, so that the one notice below is true of it.
-            rows = new QueryRows(result, () -> {}).readAhead();
+            rows = new QueryRows(result, () -> {}, afterClose).readAhead();
             markIfAging(result);
         }
         result.notices().forEach(this::send);

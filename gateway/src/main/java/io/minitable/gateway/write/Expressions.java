@@ -41,7 +41,7 @@ final class Expressions {
                     List<Scalar> unknown = outputs.stream()
                             .filter(output -> !RowExpressions.isLiteral(output))
                             .toList();
-                    Rows computed = select(context, write, held, condition, unknown);
+                    Rows computed = context.compute(select(write, held, condition, unknown));
                     return Rows.of(
                             () -> {
                                 @Nullable Object[] row = computed.next();
@@ -51,13 +51,11 @@ final class Expressions {
                 });
     }
 
-    static Rows select(
-            StatementContext context, BoundWrite write, Relation source, Scalar condition, List<Scalar> outputs) {
+    static BoundQuery select(BoundWrite write, Relation source, Scalar condition, List<Scalar> outputs) {
         List<Binding> bindings = outputs.stream()
                 .map(output -> write.variables().bind("output", output))
                 .toList();
         Relation kept = condition.equals(Scalar.Constant.TRUE) ? source : new Relation.Filter(source, condition);
-        return context.compute(
-                new BoundQuery(new Relation.Project(kept, bindings), write.parameterTypes(), write.variables()));
+        return new BoundQuery(new Relation.Project(kept, bindings), write.parameterTypes(), write.variables());
     }
 }

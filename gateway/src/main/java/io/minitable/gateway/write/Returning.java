@@ -7,10 +7,12 @@ import io.minitable.query.execute.RowExpressions;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,9 +58,7 @@ final class Returning implements Rows {
     }
 
     private static boolean mayRead(Scalar scalar, Set<Scalar> variables) {
-        return scalar instanceof Scalar.Subquery
-                || variables.contains(scalar)
-                || scalar.children().stream().anyMatch(child -> mayRead(child, variables));
+        return !Collections.disjoint(Trees.variables(scalar), variables);
     }
 
     boolean needsTimestamp() {

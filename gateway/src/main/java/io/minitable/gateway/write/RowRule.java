@@ -13,6 +13,7 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.query.execute.RowExpressions;
+import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.generated.GeneratedColumns;
@@ -124,15 +125,17 @@ final class RowRule {
 
     /** Scans the table for the rows that meet the condition. */
     void scan(StatementContext context, Consumer<Change> sink) {
-        try (Rows rows = Expressions.select(context, write, write.target(), condition, outputs)) {
-            changes(rows, sink);
-        }
+        scan(context, Expressions.select(write, write.target(), condition, outputs), sink);
     }
 
     /** The same, but it stops at so many rows. */
     void scan(StatementContext context, long limit, Consumer<Change> sink) {
         Relation first = new Relation.Limit(new Relation.Filter(write.target(), condition), limit, 0);
-        try (Rows rows = Expressions.select(context, write, first, Scalar.Constant.TRUE, outputs)) {
+        scan(context, Expressions.select(write, first, Scalar.Constant.TRUE, outputs), sink);
+    }
+
+    private void scan(StatementContext context, BoundQuery query, Consumer<Change> sink) {
+        try (Rows rows = readsTimestamp ? context.compute(query) : context.computeChanges(query)) {
             changes(rows, sink);
         }
     }

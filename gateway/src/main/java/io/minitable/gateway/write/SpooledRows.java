@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import com.google.common.collect.Lists;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
@@ -11,6 +12,8 @@ import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldLog.Effect;
 import io.minitable.gateway.write.HeldLog.Entry;
+import io.minitable.sql.rewrite.KeyRanges;
+import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.tree.Table.Stored;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -37,6 +41,9 @@ final class SpooledRows implements HeldRows {
 
     /** Stands for the statement of an entry that a query has made. */
     private static final int QUERY = 0;
+
+    /** How many rows that are read by their keys are on the heap before they are counted. */
+    private static final int POINTS_AT_ONCE = 64;
 
     private final HeldBlock block;
     private final Stored table;
@@ -161,18 +168,59 @@ final class SpooledRows implements HeldRows {
     }
 
     @Override
-    public void read(StatementContext context, List<Key> wanted, Consumer<Row> reader) {
-        readSize.readAll(context, context.source(table), wanted, (keys, rows) -> {
+    public boolean hasAny(KeySelection keys) {
+        return keys.isPoints()
+                ? keys.keys().stream().anyMatch(this::has)
+                : !netsAmong(keys).takeBatch().isEmpty();
+    }
+
+    private Batches netsAmong(KeySelection keys) {
+        return log.nets(net -> KeyRanges.contains(keys.ranges(), net.key()));
+    }
+
+    @Override
+    public void read(StatementContext context, KeySelection keys, BiConsumer<Key, Optional<Row>> reader) {
+        if (keys.isPoints()) {
+            for (List<Key> some : Lists.partition(keys.keys(), POINTS_AT_ONCE)) {
+                read(
+                        context,
+                        some.stream()
+                                .flatMap(key -> log.last(key).map(Entry::net).stream())
+                                .toList(),
+                        reader);
+            }
+            return;
+        }
+        Batches nets = netsAmong(keys);
+        for (List<Change> batch = nets.takeBatch(); !batch.isEmpty(); batch = nets.takeBatch()) {
+            context.cancellation().check();
+            read(context, batch, reader);
+        }
+    }
+
+    /** Only a patch needs its stored row, and from then on it depends on that. */
+    private void read(StatementContext context, List<Change> nets, BiConsumer<Key, Optional<Row>> reader) {
+        List<Key> patched = new ArrayList<>();
+        for (Change net : nets) {
+            if (net.isPatch()) {
+                patched.add(net.key());
+            } else {
+                reader.accept(net.key(), NetChanges.rowAfter(net, Optional.empty(), table.schema()));
+            }
+        }
+        readSize.readAll(context, context.source(table), patched, (keys, rows) -> {
             for (int i = 0; i < keys.size(); i++) {
+                Key key = keys.get(i);
                 Optional<Row> stored = rows.get(i);
-                Optional<Change> net = settledNet(context, keys.get(i), stored);
-                net.filter(settled -> !settled.equals(
-                                log.last(settled.key()).orElseThrow().net()))
-                        .ifPresent(settled ->
-                                log.append(new Entry(QUERY, Effect.UNAPPLIED, Change.toRead(settled.key()), settled)));
-                net.map(settled -> NetChanges.rowAfter(settled, stored, table.schema()))
-                        .orElse(stored)
-                        .ifPresent(reader);
+                Optional<Change> net = settledNet(context, key, stored);
+                net.filter(settled ->
+                                !settled.equals(log.last(key).orElseThrow().net()))
+                        .ifPresent(
+                                settled -> log.append(new Entry(QUERY, Effect.UNAPPLIED, Change.toRead(key), settled)));
+                reader.accept(
+                        key,
+                        net.map(settled -> NetChanges.rowAfter(settled, stored, table.schema()))
+                                .orElse(stored));
             }
         });
     }

@@ -79,7 +79,8 @@ final class Subqueries implements AutoCloseable {
                 case BoundWrite.Update update -> new Relation.Filter(write.target(), update.condition());
                 case BoundWrite.Delete delete -> new Relation.Filter(write.target(), delete.condition());
             };
-            snapshot = context.pin(select(rows, expressions));
+            snapshot =
+                    context.pin(new BoundQuery(select(rows, expressions), write.parameterTypes(), write.variables()));
         }
         return map(expression -> fix(expression, false));
     }
@@ -239,6 +240,7 @@ final class Subqueries implements AutoCloseable {
     @Override
     public void close() {
         claim.close();
+        context.releaseOwnRows();
         if (snapshot != null) {
             snapshot.close();
         }

@@ -100,7 +100,7 @@ final class SweptDelete {
 
     /** Returns the number of rows that the tablets have deleted. The delivery counts those that were judged again. */
     long run() {
-        try (BlockSnapshot snapshot = context.pin(count.relation())) {
+        try (BlockSnapshot snapshot = context.pin(count)) {
             try (Rows counted = context.compute(count)) {
                 var _ = counted.next();
             }

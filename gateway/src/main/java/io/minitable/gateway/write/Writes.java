@@ -153,9 +153,7 @@ public final class Writes {
     private void change(Scalar condition, List<BoundWrite.Assignment> assignments, boolean mustScan) {
         KeySelection picked =
                 KeySelection.of(write.table().schema(), write.target().columns(), Scalars.conjuncts(condition));
-        // No scan can tell that a row has been written since the subqueries' snapshot, as the transaction's own have.
-        boolean byKeys = picked.isPoints()
-                && (!mustScan || context.held().hasAny(write.table().id(), picked.keys()));
+        boolean byKeys = picked.isPoints() && !mustScan;
         // A row that was read by its key need not be tested for that key.
         var rule = new RowRule(write, byKeys ? picked.residual() : List.of(condition), assignments, List.of());
         var fromRows = new RowChanges(context, delivery, rule);

@@ -88,7 +88,7 @@ final class KeyLookups {
         return mayNarrow
                 && new WantedKeys(query)
                         .lookups().stream()
-                                .anyMatch(lookup -> !Trees.scans(lookup.query()).isEmpty());
+                                .anyMatch(lookup -> !storedScans(lookup.query()).isEmpty());
     }
 
     /** A snapshot for the lookups and the query. */
@@ -152,7 +152,7 @@ final class KeyLookups {
             if (next == null) {
                 break;
             }
-            List<Scan> suppliers = Trees.scans(next.query());
+            List<Scan> suppliers = storedScans(next.query());
             suppliers.forEach(scan -> read.putIfAbsent(scan, wanted.of(scan)));
             givenUp.add(next);
             askedBy(next, effort, wanted, context).ifPresent(asked -> {
@@ -169,8 +169,14 @@ final class KeyLookups {
         return read;
     }
 
+    private static List<Scan> storedScans(Relation rows) {
+        return Trees.scans(rows).stream()
+                .filter(scan -> scan.table() instanceof Table.Stored)
+                .toList();
+    }
+
     private static Stream<Table.Stored> wholeTablesOf(Lookup lookup, WantedKeys wanted) {
-        return Trees.scans(lookup.query()).stream()
+        return storedScans(lookup.query()).stream()
                 .filter(scan -> wanted.of(scan).ranges().equals(KeySelection.ALL.ranges()))
                 .map(scan -> (Table.Stored) scan.table());
     }
@@ -221,7 +227,7 @@ final class KeyLookups {
     /** A lookup's budget is a LIMIT, which the limit on scans would let pass. The query itself would be refused for the same scan. */
     private void requireScannable(Relation rows, WantedKeys wanted, QueryContext context) {
         if (!context.settings().allowLargeScans() && !Trees.contains(rows, Limit.class::isInstance)) {
-            Trees.scans(rows)
+            storedScans(rows)
                     .forEach(scan -> source.requireScannable(
                             (Table.Stored) scan.table(), wanted.of(scan).ranges(), context.cancellation()));
         }

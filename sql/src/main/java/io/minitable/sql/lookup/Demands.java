@@ -116,7 +116,7 @@ final class Demands {
                 () -> Streams.zip(both.columns().stream(), side.columns().stream(), Binding::new)
                         .toList());
         List<Demand> right = onSide.apply(both.right());
-        if (both.operator() != SetOperator.UNION && hasOnlyKeys(both.right())) {
+        if (both.operator() != SetOperator.UNION && hasNoNull(both.right())) {
             right = Trees.append(
                     right,
                     new Demand(
@@ -175,7 +175,7 @@ final class Demands {
         if (scalar instanceof Subquery subquery) {
             List<Demand> demands = operator.inputs().stream()
                     .filter(input -> isMembership(subquery)
-                            && hasOnlyKeys(subquery.relation())
+                            && hasNoNull(subquery.relation())
                             && subquery.operands().stream().allMatch(operand -> Match.isOver(operand, input.columns())))
                     .map(input -> new Demand(
                             Match.equalities(subquery.relation().columns(), subquery.operands()), input, true))
@@ -187,21 +187,26 @@ final class Demands {
         }
     }
 
-    /** Then it has no NULL, which would change a {@code NOT IN} or an {@code EXCEPT} without matching any value. */
-    private static boolean hasOnlyKeys(Relation rows) {
-        return rows.columns().stream().allMatch(column -> isKey(column, rows));
+    /** A NULL would change a {@code NOT IN} or an {@code EXCEPT} without matching any value. */
+    private static boolean hasNoNull(Relation rows) {
+        return rows.columns().stream().allMatch(column -> isNeverNull(column, rows));
     }
 
-    private static boolean isKey(Scalar value, Relation rows) {
+    private static boolean isNeverNull(Scalar value, Relation rows) {
         int position = rows.columns().indexOf(Conditions.unwidened(value));
         return position >= 0
                 && switch (rows) {
-                    case Scan scan ->
-                        scan.table() instanceof Table.Stored table
-                                && table.schema().keyColumns().contains(position);
-                    case Filter filter -> isKey(value, filter.input());
+                    case Scan(Table.Stored table, var _, var _) ->
+                        table.schema().keyColumns().contains(position);
+                    case Scan(Table.Virtual table, var _, var _) ->
+                        table.isFixed() && table.rows().get().stream().allMatch(row -> row[position] != null);
+                    case Join join -> !join.kind().keepsRight() && isNeverNull(value, join.left());
+                    case SetOperation both ->
+                        both.inputs().stream()
+                                .allMatch(side -> isNeverNull(side.columns().get(position), side));
+                    case Filter filter -> isNeverNull(value, filter.input());
                     case Project project ->
-                        isKey(project.bindings().get(position).value(), project.input());
+                        isNeverNull(project.bindings().get(position).value(), project.input());
                     default -> false;
                 };
     }

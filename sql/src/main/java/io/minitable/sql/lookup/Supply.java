@@ -99,7 +99,9 @@ record Supply(Relation rows, List<Scalar> values) {
                 && !Trees.contains(
                         rows,
                         operator -> operator instanceof Relation.Raw
-                                || (operator instanceof Scan scan && scan.table() instanceof Table.Virtual))
+                                || (operator instanceof Scan scan
+                                        && scan.table() instanceof Table.Virtual table
+                                        && !table.isFixed()))
                 && !Trees.containsScalar(
                         rows, part -> part instanceof Call call && call.name().startsWith("minitable_"));
     }

@@ -1,9 +1,12 @@
 package io.minitable.sql.rewrite;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -22,6 +25,11 @@ public final class KeyRanges {
             }
         }
         return merged;
+    }
+
+    public static boolean contains(List<KeyRange> ranges, Key key) {
+        int found = Collections.binarySearch(Lists.transform(ranges, KeyRange::start), key);
+        return found >= 0 || (found < -1 && ranges.get(-found - 2).contains(key));
     }
 
     static List<KeyRange> intersection(List<KeyRange> some, List<KeyRange> others) {

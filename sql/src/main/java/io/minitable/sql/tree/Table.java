@@ -53,6 +53,15 @@ public sealed interface Table {
         }
     }
 
-    /** Rows that the gateway makes up, such as a catalog's. They are asked for only when the query runs. */
-    record Virtual(String name, List<Field> columns, Supplier<List<@Nullable Object[]>> rows) implements Table {}
+    /**
+     * Rows that the gateway makes up, such as a catalog's. They are asked for only when the query runs.
+     *
+     * @param isFixed whether they are the same each time that they are asked for
+     */
+    record Virtual(String name, List<Field> columns, Supplier<List<@Nullable Object[]>> rows, boolean isFixed)
+            implements Table {
+        public Virtual(String name, List<Field> columns, Supplier<List<@Nullable Object[]>> rows) {
+            this(name, columns, rows, false);
+        }
+    }
 }
