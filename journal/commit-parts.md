@@ -42,9 +42,11 @@ Two entries walk a part's keys in one go. Splitting a part of a million keys in 
 | --- | --- |
 | Count all keys of older parts as sampled | The whole drain would hold the watermark. |
 | Drop a large staged part | Minutes of loading start again. Replicas would also have to agree on the order in which to discard keys that they have sorted differently. |
-| **The leader lets the rate wait while there are over 300,000 locked keys** | No new state. A rate can wait for as long as such loads overlap on one tablet. |
+| The leader lets the rate wait while there are over 300,000 locked keys | The first choice. No new state, but a rate waits for ever if such loads overlap on one tablet. |
+| Also keep new parts small while a rate waits | Their loads would stand still for minutes, and time out. |
+| **The same wait, but parts that begin meanwhile foresee the rate** | The leader writes the old and the new hashes into their stages. They count both as sampled, so the change leaves them as they are, and waits only for the parts that it has found. |
 
-Which keys are sampled is not stored, but follows from the tablet's capture, so a restarted replica cannot disagree.
+Which keys are sampled is not stored, but follows from the tablet's capture and the part's record, so a restarted replica cannot disagree.
 
 ## Reading a drain's rows
 

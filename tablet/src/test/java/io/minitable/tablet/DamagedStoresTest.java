@@ -3,11 +3,15 @@ package io.minitable.tablet;
 import static io.minitable.tablet.Requests.puts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.DamagedRowsRequest;
 import io.minitable.protocol.GroupSnapshotRequest;
+import io.minitable.protocol.Mutation;
 import io.minitable.tablet.VirtualServers.Server;
 import io.minitable.tablet.state.ReplayedTablets;
+import io.minitable.tablet.state.StagedRows;
 import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.rocks.DamagedStores;
@@ -19,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,7 +109,7 @@ class DamagedStoresTest {
         }
         cluster.world.runFor(Duration.ofSeconds(30));
 
-        cluster.step(0, commit.decide(heldAt));
+        cluster.step(0, commit.tell(CommitRequests.committedAt(heldAt)));
 
         cluster.world.runFor(Duration.ofSeconds(1));
         assertThat(members)
@@ -112,6 +117,41 @@ class DamagedStoresTest {
                         .hasSize(ROWS - 1)
                         .filteredOn(row -> row.endsWith("@" + heldAt))
                         .hasSize(50));
+    }
+
+    @Test
+    void theCopiesFillEachOthersHolesInStagedRows() throws IOException {
+        CommitRequests commit = cluster.commit(0);
+        int staged = ROWS - 1_000;
+        for (int key = 0; key < staged; key += 1_000) {
+            // Most of each store is then staged rows.
+            cluster.stage(commit.stage(IntStream.range(key, key + 1_000)
+                    .mapToObj(each ->
+                            Requests.put(each, Hashing.sha512().hashInt(each).toString()))
+                    .toArray(Mutation[]::new)));
+        }
+        long heldAt = cluster.step(0, commit.hold()).getHeldAt();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        for (int position = 0; position < members.size(); position++) {
+            damage(position);
+        }
+        List<DamagedRowsRequest> asked = new ArrayList<>();
+        cluster.world.network().observe(packet -> {
+            if (packet.message() instanceof DamagedRowsRequest request) {
+                asked.add(request);
+            }
+        });
+        cluster.world.runFor(Duration.ofSeconds(30));
+
+        cluster.step(0, commit.tell(CommitRequests.committedAt(heldAt)));
+
+        cluster.world.runFor(Duration.ofSeconds(3));
+        assertThat(asked)
+                .anyMatch(request -> StagedRows.isStaged(request.getStart().toByteArray()));
+        assertThat(members)
+                .allSatisfy(server -> assertThat(server.rowsAround(0))
+                        .filteredOn(row -> row.endsWith("@" + heldAt))
+                        .hasSize(staged));
     }
 
     @Test

@@ -10,10 +10,13 @@ import static io.minitable.tablet.Requests.value;
 import static io.minitable.tablet.VirtualServers.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.Gate;
+import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CommitRequest;
+import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.FreezeTabletRequest;
@@ -192,6 +195,51 @@ class PartUpkeepTest {
         roomy.sampleEverything();
 
         assertThat(roomy.leader(0).cluster.lowerBoundMicros() - began).isGreaterThan(3 * Micros.PER_SECOND);
+    }
+
+    @Test
+    void aNewCaptureDoesNotWaitForAVeryLargePartThatBeganAfterIt() {
+        var roomy = new VirtualServers(Map.of());
+        CommitRequests found = roomy.commit(0);
+        CommitRequests later = roomy.commit(400_000);
+        for (int key = 0; key <= 300_000; key += 20_000) {
+            roomy.stage(found.stage(puts(key, key + 20_000, "")));
+        }
+        roomy.askToSampleEverything();
+        for (int key = 400_000; key <= 700_000; key += 20_000) {
+            roomy.stage(later.stage(puts(key, key + 20_000, "")));
+            roomy.step(0, found.renew());
+        }
+        assertThat(roomy.led(0).completeFrom(HashBand.ALL)).isEmpty();
+
+        roomy.step(0, found.tell(CommitRequests.ABORTED));
+
+        for (int i = 0; i < 20; i++) {
+            roomy.step(0, later.renew());
+            roomy.world.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(roomy.led(0).completeFrom(HashBand.ALL)).isPresent();
+        CommitState held = roomy.step(0, later.hold());
+        assertThat(held.getStagedKeys()).isEqualTo(320_000);
+        roomy.world.runFor(Duration.ofSeconds(20));
+        assertThat(roomy.led(0).settled()).as("its rows count as sampled").isLessThan(held.getHeldAt());
+    }
+
+    @Test
+    void stagesAndStepsAreRefusedUntilTheUpgradeIsFinished() {
+        cluster.setClusterVersion(Gate.ATOMIC_COMMITS.since().number() - 1);
+
+        assertFails(() -> cluster.stage(commit.stage(put(0, "a"))), SqlState.OVERLOADED);
+        assertFails(() -> cluster.stage(commit.whole(put(0, "a"))), SqlState.OVERLOADED);
+        for (CommitStep step :
+                List.of(commit.hold(), commit.decide(0), commit.tell(CommitRequests.ABORTED), commit.allTold())) {
+            assertFails(() -> cluster.step(0, step), SqlState.OVERLOADED);
+        }
+        assertThat(cluster.write(List.of(put(0, "b")))).hasSize(1);
+
+        cluster.setClusterVersion(Gate.ATOMIC_COMMITS.since().number());
+        assertThat(cluster.step(0, commit.decide(stageAndHold(1))).getOutcome().getKind())
+                .isEqualTo(CommitOutcome.Kind.COMMITTED);
     }
 
     @Test

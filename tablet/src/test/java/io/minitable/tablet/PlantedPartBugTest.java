@@ -130,7 +130,7 @@ class PlantedPartBugTest {
                 new Patch("tablet.state.Tablet", "parts.isEmpty() || from.orElse(0) < parts.capturedFrom()", "true"),
                 Scenario.of(STATE, "aBandThatIsAddedDuringAHoldIsNotCompleteUntilThePartIsInPlace")),
         A_NEW_BAND_LEAVING_STAGED_KEYS_UNSAMPLED(
-                new Patch("tablet.state.Tablet", "parts.classify(capture);", ""),
+                new Patch("tablet.state.Tablet", "parts.classify(before, capture);", ""),
                 Scenario.of(STATE, "aBandThatIsAddedDuringAHoldIsNotCompleteUntilThePartIsInPlace")),
         A_GET_NOT_WAITING_FOR_A_HELD_KEY(
                 new Patch("tablet.pin.ReadKeys", "keys.stream().anyMatch(part::locks)", "false"),

@@ -197,6 +197,19 @@ final class VirtualServers {
     }
 
     void sampleEverything() {
+        askToSampleEverything();
+        until(() -> led(0).completeFrom(HashBand.ALL).isPresent());
+    }
+
+    void setClusterVersion(int number) {
+        catalog = catalog.toBuilder()
+                .setVersion(catalog.getVersion() + 1)
+                .setClusterVersion(VersionState.newBuilder().setActive(number))
+                .build();
+        servers.forEach(server -> server.cluster.publish(catalog));
+    }
+
+    void askToSampleEverything() {
         TableDescriptor.Builder table = TableDescriptor.newBuilder()
                 .setId(TABLE)
                 .setName("docs")
@@ -209,7 +222,6 @@ final class VirtualServers {
                 .addBands(BandDescriptor.newBuilder().setId(1).setHashes(Messages.of(HashBand.ALL)));
         catalog = catalog.toBuilder().setVersion(2).addTables(table).build();
         servers.forEach(server -> server.cluster.publish(catalog));
-        until(() -> led(0).completeFrom(HashBand.ALL).isPresent());
     }
 
     void until(BooleanSupplier condition) {

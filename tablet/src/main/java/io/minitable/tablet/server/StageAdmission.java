@@ -1,14 +1,19 @@
 package io.minitable.tablet.server;
 
 import io.minitable.core.Gate;
+import io.minitable.core.HashBand;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Stage;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Parts;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +59,25 @@ final class StageAdmission {
                     "Nothing was written. Commit fewer rows at a time, or raise tablet.lock_bytes.");
         }
         return null;
+    }
+
+    /** Tells a stage of a capture that the catalog wants and the tablet lacks, so that its part does not add to that one's wait. */
+    WriteRequest foreseeing(WriteRequest request, Replica leader) {
+        if (!request.hasStage()) {
+            return request;
+        }
+        List<HashBand> captured = leader.tablet().capturedBands();
+        List<HashBand> wanted = cluster.catalog()
+                .table(leader.tableId())
+                .map(table -> Messages.extents(table.descriptor().getBandsList()))
+                .orElse(captured);
+        if (wanted.equals(captured) && request.getStage().getForeseenCount() == 0) {
+            return request;
+        }
+        Stage.Builder stage = request.getStage().toBuilder().clearForeseen();
+        HashBand.extents(Stream.concat(captured.stream(), wanted.stream()).toList())
+                .forEach(band -> stage.addForeseen(Messages.of(band)));
+        return request.toBuilder().setStage(stage).build();
     }
 
     /** Whether the request is to be treated as on a full disk. */

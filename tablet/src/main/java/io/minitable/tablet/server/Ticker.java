@@ -289,7 +289,7 @@ public final class Ticker {
             if (wanted.equals(tablet.capturedBands())) {
                 return Optional.empty();
             }
-            if (tablet.parts().areTooLargeToClassify()) {
+            if (tablet.parts().areTooLargeToClassify(tablet.capturedBands(), wanted)) {
                 // The next tick looks again.
                 checkedCatalogVersion = 0;
                 return Optional.empty();

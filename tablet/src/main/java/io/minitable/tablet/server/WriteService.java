@@ -124,8 +124,8 @@ public final class WriteService {
         Catalog catalog = cluster.catalog();
         TabletRecord tablet = replica.tablet().record();
         TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
-        WriteRequest unmarked =
-                Screening.forForgottenColumns(request, mark -> TableColumns.refuse(mark, tablet, catalog));
+        WriteRequest unmarked = Screening.forForgottenColumns(
+                stages.foreseeing(request, replica), mark -> TableColumns.refuse(mark, tablet, catalog));
         if (diskFull.getAsBoolean() || (request.hasStage() && stages.lacksRoomToDrain(request.getStage(), replica))) {
             return propose(request, Screening.forFullDisk(unmarked), replica);
         }

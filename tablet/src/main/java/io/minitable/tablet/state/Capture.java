@@ -3,6 +3,7 @@ package io.minitable.tablet.state;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.HashSpan;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletRecord.CaptureStep;
@@ -17,6 +18,8 @@ import java.util.OptionalLong;
  * samplings share one change log, which has a change once however many of them want it.
  */
 final class Capture {
+    private static final Capture NONE = new Capture(List.of());
+
     private final List<Step> steps;
     private final List<HashBand> bands;
     private final List<BandFilter> filters;
@@ -35,9 +38,26 @@ final class Capture {
     }
 
     Capture(TabletRecord tablet) {
-        this.steps = tablet.getCaptureList().stream().map(Step::of).toList();
+        this(tablet.getCaptureList().stream().map(Step::of).toList());
+    }
+
+    private Capture(List<Step> steps) {
+        this.steps = steps;
         this.bands = HashBand.extents(steps.stream().map(Step::band).toList());
         this.filters = bands.stream().map(BandFilter::new).toList();
+    }
+
+    /** One that only tells which keys have these hashes. */
+    static Capture of(List<HashSpan> hashes) {
+        return hashes.isEmpty()
+                ? NONE
+                : new Capture(hashes.stream()
+                        .map(span -> new Step(Messages.band(span), 0))
+                        .toList());
+    }
+
+    boolean encloses(List<HashBand> others) {
+        return others.stream().allMatch(other -> bands.stream().anyMatch(band -> band.encloses(other)));
     }
 
     /** The captured hashes of each sampling that has any. */

@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.CommitId;
@@ -27,12 +28,16 @@ public final class CommitPart {
         DROPPED
     }
 
+    /** Its keys with these hashes count as captured, whether or not the tablet captures them yet, or still. */
+    private final Capture foreseen;
+
     private PartRecord record;
     private PartKeys captured = new PartKeys();
     private PartKeys others = new PartKeys();
 
     CommitPart(PartRecord record) {
         this.record = record;
+        this.foreseen = Capture.of(record.getForeseenList());
     }
 
     PartRecord record() {
@@ -148,7 +153,12 @@ public final class CommitPart {
     }
 
     void put(Key key, long hash, int note, Capture capture) {
-        (capture.includes(key, hash) ? captured : others).put(key, hash, note);
+        (capture.includes(key, hash) || foreseen.includes(key, hash) ? captured : others).put(key, hash, note);
+    }
+
+    /** Whether its keys are sorted alike under both captures. */
+    boolean foresees(List<HashBand> before, List<HashBand> after) {
+        return foreseen.encloses(before) && foreseen.encloses(after);
     }
 
     /** Sorts its keys anew, by what the tablet captures now. */

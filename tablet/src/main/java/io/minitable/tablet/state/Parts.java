@@ -2,6 +2,7 @@ package io.minitable.tablet.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitOutcome;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +134,7 @@ public final class Parts {
                     .setCommit(stage.getCommit())
                     .setBeganAt(stage.getBeganAt())
                     .setMadeAt(time)
+                    .addAllForeseen(stage.getForeseenList())
                     .setScreenedVersion(screenedVersion)
                     .build());
             byId.put(part.id(), part);
@@ -210,13 +213,20 @@ public final class Parts {
         unsaved.add(part.id());
     }
 
-    /** Whether a new capture should wait, since sorting their keys by it would hold up all the server's tablets. */
-    public boolean areTooLargeToClassify() {
-        return byId.values().stream().mapToLong(CommitPart::size).sum() > MAX_CLASSIFIED_KEYS;
+    /**
+     * Whether a change of the capture should wait, since sorting their keys anew would hold up all the server's tablets. The parts that
+     * are made meanwhile foresee it, so it waits only for those that it has found.
+     */
+    public boolean areTooLargeToClassify(List<HashBand> before, List<HashBand> after) {
+        return toClassify(before, after).mapToLong(CommitPart::size).sum() > MAX_CLASSIFIED_KEYS;
     }
 
-    void classify(Capture capture) {
-        byId.values().forEach(part -> part.classify(capture));
+    private Stream<CommitPart> toClassify(List<HashBand> before, List<HashBand> after) {
+        return byId.values().stream().filter(part -> !part.foresees(before, after));
+    }
+
+    void classify(Capture before, Capture capture) {
+        toClassify(before.bands(), capture.bands()).forEach(part -> part.classify(capture));
         unsaved.addAll(byId.keySet());
     }
 

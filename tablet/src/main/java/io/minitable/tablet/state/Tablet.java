@@ -419,8 +419,9 @@ public final class Tablet {
             }
             case CAPTURE -> {
                 record = capture.change(record, command.getCapture(), last);
+                Capture before = capture;
                 capture = new Capture(record);
-                parts.classify(capture);
+                parts.classify(before, capture);
             }
             case SEAL -> seal(index);
             case FREEZE -> {
