@@ -31,16 +31,19 @@ The price is that an election, a move or a split of the home between hold and de
 The catalog lists forced tablets by id, without keys or times. Adding those would have touched every place that copies or recalls a table's descriptor. But a tablet already records the id of the tablet
 in which its history began, splits pass that on, and ids rise. A history that is younger than the tablet in the hold's route comes from a force since the hold, or from a merge. So the table must also list an older tablet as forced.
 
+A table that is dropped takes its forces with it, so a part that was down from the force to the drop was at first kept unlisted. Listing every part whose home's table is gone would raise an alarm when a `DROP` merely
+races with a commit. The two cases differ only in the force, so the catalog now keeps the ids of the last 256 tables that were dropped after one.
+
 ## False alarms that remain
 
 - The home is forced or rolled back while a commit is held and undecided. Nobody knows that it was not decided.
 - The home has an election during a commit, and was once merged in a table that was once forced. Or it loses writes within the 30 s to the deadline.
+- A table that was once forced is dropped before a part of an aborted commit has asked its home there.
 - The file cannot be written. The keys are then listed at once.
 
-## What is not closed
+## Limits
 
-**The home's table is dropped.** Its forces go with it. A part that could not ask between the force and the drop is kept unlisted, unless a loss was listed for the home.
-Listing every part whose home's table is gone would raise an alarm when a `DROP` merely races with a commit. The two cases differ only in the force, which nothing remembers. `LostHomesTest` has it as a known bug.
+Both are of the kind that holds for any write: no node remembers the loss.
 
 **Nobody notices the rollback.** That is the limit for [all writes](../docs/guarantees.md#durability): the home's own keys are not listed either. The part's unlisted file stays for a week.
 

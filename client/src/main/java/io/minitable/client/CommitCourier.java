@@ -26,10 +26,13 @@ import java.util.concurrent.CompletableFuture;
  * the controllers only if no replica that those name knows where the keys have gone. On the loop only.
  *
  * <p>A table is dropped only once its parts have ended and its outcomes are told. So a home that went with its table has committed
- * nothing that a part still waits for.
+ * nothing that a part still waits for, unless it had lost its history.
  */
 public final class CommitCourier {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final CommitOutcome HOME_IS_GONE = StagedParts.ABORTED.toBuilder()
+            .setDoubt(CommitOutcome.Doubt.newBuilder().setHistory(Long.MAX_VALUE))
+            .build();
 
     private final Cluster cluster;
     private final Servers servers;
@@ -57,17 +60,8 @@ public final class CommitCourier {
                 .at(Key.from(home.getKeys().getStart()), step, TIMEOUT)
                 .thenApply(CommitState::getOutcome)
                 .exceptionallyCompose(failure -> isDropped(home, failure)
-                        ? CompletableFuture.completedFuture(doubted(StagedParts.ABORTED))
+                        ? CompletableFuture.completedFuture(HOME_IS_GONE)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    /** For an abort from a home that cannot say whether it has lost a history. It leaves a commit as it is. */
-    public static CommitOutcome doubted(CommitOutcome outcome) {
-        return outcome.getKind() == CommitOutcome.Kind.COMMITTED
-                ? outcome
-                : outcome.toBuilder()
-                        .setDoubt(CommitOutcome.Doubt.getDefaultInstance())
-                        .build();
     }
 
     /** Completes once the parts among these keys have logged the outcome. Fails after some seconds of silence. */

@@ -3,6 +3,7 @@ package io.minitable.control.state;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
 import io.minitable.control.plugin.CatalogEditor;
+import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Dismissal;
@@ -25,6 +26,8 @@ import java.util.function.Consumer;
 
 /** The replicated catalog, and the counter that all ids come from. */
 final class CatalogStore implements CatalogEditor {
+    private static final int MAX_DROPPED_FORCED_TABLES = 256;
+
     /** The catalog travels whole to every node. */
     private static final int MAX_CATALOG_BYTES = 8 << 20;
 
@@ -203,9 +206,17 @@ final class CatalogStore implements CatalogEditor {
     }
 
     void remove(TableDescriptor table) {
-        publish(catalog.state().toBuilder()
+        CatalogState.Builder next = catalog.state().toBuilder()
                 .removeTables(catalog.state().getTablesList().indexOf(table))
-                .setRemovedVersion(nextVersion()));
+                .setRemovedVersion(nextVersion());
+        if (table.getAbandonedTabletIdsCount() > 0 && Gate.ATOMIC_COMMITS.isOpenAt(catalog.clusterVersion())) {
+            List<Long> earlier = catalog.state().getDroppedForcedTableIdsList();
+            next.clearDroppedForcedTableIds()
+                    .addAllDroppedForcedTableIds(earlier.subList(
+                            Math.max(0, earlier.size() + 1 - MAX_DROPPED_FORCED_TABLES), earlier.size()))
+                    .addDroppedForcedTableIds(table.getId());
+        }
+        publish(next);
     }
 
     void setRoles(Collection<SqlRole> roles) {

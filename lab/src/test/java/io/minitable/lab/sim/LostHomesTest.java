@@ -20,7 +20,6 @@ import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
 import io.minitable.simulation.VirtualNetwork.Packet;
-import io.minitable.testing.KnownBug;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,18 +112,13 @@ class LostHomesTest {
     }
 
     @Test
-    @KnownBug(value = "a force is forgotten with its table", failsWith = "the listed losses")
     void aPartIsListedIfItsHomeWasForcedAndDroppedBeforeItCouldAsk() {
         long timestamp = commitAndForceTheHome();
         scene.world.await(scene.cluster.control().dropTable(SAMPLED));
 
         farServers.forEach(SimulatedNode::revive);
-        base.runSeconds(30);
 
-        assertThat(scene.values(PLAIN, FAR)).containsOnly(0L);
-        assertThat(scene.cluster.lostWrites())
-                .as("the listed losses")
-                .anyMatch(loss -> includes(loss, PLAIN, FAR, timestamp));
+        awaitLoss(PLAIN, FAR, timestamp);
     }
 
     @Test
@@ -154,6 +148,21 @@ class LostHomesTest {
         scene.assertUnlocked(PLAIN, FAR);
 
         assertThat(files(farServers)).isEmpty();
+    }
+
+    @Test
+    void theDropOfAHomeThatWasNeverForcedListsNothing() {
+        var _ = holdBothParts();
+        app.process.crash();
+        farServers.forEach(SimulatedNode::crash);
+        scene.network.loseHeld();
+        scene.world.await(scene.cluster.control().dropTable(SAMPLED));
+
+        farServers.forEach(SimulatedNode::revive);
+        base.runSeconds(30);
+
+        assertThat(files(farServers)).isNotEmpty();
+        assertThat(scene.cluster.lostWrites()).isEmpty();
     }
 
     @Test

@@ -159,7 +159,16 @@ public final class CommitRecovery {
                 .build();
         return controllers
                 .call(ControlMethods.ABORT_COMMIT, request, CONTROLLERS_TIMEOUT)
-                .thenApply(CommitCourier::doubted);
+                .thenApply(CommitRecovery::doubted);
+    }
+
+    /** Controllers that have gone back may yet be reminded that they had committed. */
+    private static CommitOutcome doubted(CommitOutcome outcome) {
+        return outcome.getKind() == CommitOutcome.Kind.COMMITTED
+                ? outcome
+                : outcome.toBuilder()
+                        .setDoubt(CommitOutcome.Doubt.getDefaultInstance())
+                        .build();
     }
 
     private Optional<CompletableFuture<?>> tellParts(Replica replica, CommitId commit) {

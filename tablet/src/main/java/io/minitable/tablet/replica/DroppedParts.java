@@ -181,7 +181,12 @@ final class DroppedParts {
 
     /** Ids rise, and a split passes its history on. So a younger one comes from a force since the hold, or from a merge. */
     private static boolean wasForced(DoubtedPart part, Catalog catalog) {
-        return catalog.liveOrKept(part.getHome().getTableId()).stream()
+        long tableId = part.getHome().getTableId();
+        if (catalog.liveOrKept(tableId).isEmpty()) {
+            return part.getYoungerHistory() != 0
+                    && catalog.state().getDroppedForcedTableIdsList().contains(tableId);
+        }
+        return catalog.liveOrKept(tableId).stream()
                 .flatMap(table -> table.getAbandonedTabletIdsList().stream())
                 .anyMatch(id -> id < part.getYoungerHistory());
     }
