@@ -327,7 +327,7 @@ public final class CommitAttempt {
                 .whenComplete((_, trouble) -> {
                     // A part that was held early may have aborted the rest before they could answer.
                     if (trouble != null) {
-                        history.noteMiss(holds.elapsedNanos());
+                        history.noteMiss(holds);
                     }
                 })
                 .thenCompose(_ -> new Decision(coordinator, history, parts(), hold, home).commit(holds));

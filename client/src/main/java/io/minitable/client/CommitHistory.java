@@ -19,12 +19,13 @@ final class CommitHistory {
     private int conflicts;
     private int otherRestarts;
     private int misses;
-    private long lastMissNanos;
+    private long attemptNanos;
     private long slowNanos;
 
     /** A process that was restored with its memory must not use an id again, so random numbers will not do. */
     CommitId newId(Coordinator coordinator) {
-        long fresh = coordinator.environment().entropy();
+        attemptNanos = coordinator.loop().nanoTime();
+long fresh = coordinator.environment().entropy();
         if (identity == 0) {
             identity = fresh ^ coordinator.writer().newId();
         }
@@ -57,16 +58,15 @@ final class CommitHistory {
         return misses;
     }
 
-    /** The time that the quicker of its last two late decisions took, or 0. One alone may have met a failover. */
+    /** The time from a hold to its decision that the next attempt should allow for, or 0. */
     long slowNanos() {
         return slowNanos;
     }
 
-    /** Takes the time from the hold to the decision. */
-    void noteMiss(long nanos) {
-        misses++;
-        slowNanos = Math.min(lastMissNanos, nanos);
-        lastMissNanos = nanos;
+    /** A first miss after quick stages may have met a failover, so it counts for no more than those took. */
+    void noteMiss(Holds holds) {
+        long stagingNanos = holds.sentNanos() - attemptNanos;
+        slowNanos = misses++ == 0 ? Math.min(stagingNanos, holds.elapsedNanos()) : holds.elapsedNanos();
     }
 
     /** Counts a restart, and gives what the caller is to get: the same, unless there are to be no more attempts. */

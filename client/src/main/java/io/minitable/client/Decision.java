@@ -78,7 +78,7 @@ final class Decision {
             }
             OptionalLong timestamp = timestampOf(answer);
             if (timestamp.isEmpty()) {
-                history.noteMiss(holds.elapsedNanos());
+                history.noteMiss(holds);
                 return CompletableFuture.completedFuture(timestamp);
             }
             if (timestamp.getAsLong() < asked) {

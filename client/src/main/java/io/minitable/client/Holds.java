@@ -68,7 +68,9 @@ final class Holds {
         return highest;
     }
 
-    long elapsedNanos() {
+    long sentNanos() { return sentNanos; }
+
+long elapsedNanos() {
         return loop.nanoTime() - sentNanos;
     }
 

@@ -373,16 +373,17 @@ class CoordinatorTest {
         assertThat(attempts).hasSize(3);
     }
 
-    /** One part gives up and aborts the others before they answer, so the coordinator never comes to decide. */
+    /** The other parts give up before the home is held, and a renewal finds them gone. So the coordinator never comes to decide. */
     @Test
     void aCommitWhoseHoldsAreSlowGetsALongerLeadToo() {
         List<Long> leads = new ArrayList<>();
         scene.network.hold(packet -> {
             boolean isSlow = app.sent(packet, StepCase.HOLD)
-                    && Key.from(((CommitRequest) packet.message()).getKey()).equals(Key.of(SPREAD[0]));
+                    && packet.message() instanceof CommitRequest request
+                    && request.getKey().equals(request.getStep().getHold().getHome().getKeys().getStart());
             if (isSlow) {
                 leads.add(((CommitRequest) packet.message()).getStep().getHold().getLeadMicros());
-                world.schedule(Duration.ofMillis(300).toNanos(), () -> scene.network.release(packet::equals));
+                world.schedule(Duration.ofMillis(800).toNanos(), () -> scene.network.release(packet::equals));
             }
             return isSlow;
         });
