@@ -25,7 +25,7 @@ final class CommitHistory {
     /** A process that was restored with its memory must not use an id again, so random numbers will not do. */
     CommitId newId(Coordinator coordinator) {
         attemptNanos = coordinator.loop().nanoTime();
-long fresh = coordinator.environment().entropy();
+        long fresh = coordinator.environment().entropy();
         if (identity == 0) {
             identity = fresh ^ coordinator.writer().newId();
         }

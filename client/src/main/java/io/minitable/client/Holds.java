@@ -68,9 +68,11 @@ final class Holds {
         return highest;
     }
 
-    long sentNanos() { return sentNanos; }
+    long sentNanos() {
+        return sentNanos;
+    }
 
-long elapsedNanos() {
+    long elapsedNanos() {
         return loop.nanoTime() - sentNanos;
     }
 

@@ -380,7 +380,12 @@ class CoordinatorTest {
         scene.network.hold(packet -> {
             boolean isSlow = app.sent(packet, StepCase.HOLD)
                     && packet.message() instanceof CommitRequest request
-                    && request.getKey().equals(request.getStep().getHold().getHome().getKeys().getStart());
+                    && request.getKey()
+                            .equals(request.getStep()
+                                    .getHold()
+                                    .getHome()
+                                    .getKeys()
+                                    .getStart());
             if (isSlow) {
                 leads.add(((CommitRequest) packet.message()).getStep().getHold().getLeadMicros());
                 world.schedule(Duration.ofMillis(800).toNanos(), () -> scene.network.release(packet::equals));
