@@ -52,6 +52,7 @@ specification that it was built to. None of them is in this repository.
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [A commit's part on a tablet](commit-parts.md)
 - [A commit whose home has lost its history](lost-homes.md)
+- [Commits and the frontier: readers, and sending ahead](commits-and-the-frontier.md)
 - [A block's DDL in its commit](ddl-in-commits.md)
 - [Loaders that write inside `BEGIN`](buffered-blocks.md)
 - [Coordinating a commit: short cuts, locks and the lead](commit-coordinator.md)
