@@ -15,7 +15,7 @@ import psycopg
 KEYS = 1_000_000
 TABLETS = 100
 BATCH_ROWS = 1_000
-COPY_ROWS = 1_000_000
+COPY_ROWS = 500_000
 IN_BLOCKS = "scattered, autocommit off"
 TEXT = "abcdefghij" * 28
 UPSERT = "INSERT INTO docs AS d (id, n, body) VALUES (%s, %s, 'new') ON CONFLICT (id) DO UPDATE SET n = "
@@ -30,9 +30,10 @@ BATCHES: dict[str, tuple[str, Callable[[int, int], int]]] = {
 
 
 class Server:
-    def __init__(self, address: str, cluster: Path | None) -> None:
+    def __init__(self, address: str, cluster: Path | None, launcher: str | None) -> None:
         self.address = address
         self.cluster = cluster
+        self.launcher = launcher
         self.sql = psycopg.connect(address, autocommit=True)
         if cluster:
             self.sql.execute("SET minitable.allow_large_scans = on")
@@ -125,11 +126,19 @@ def copy(server: Server, rate: str = "100%", names: tuple[str, ...] = ("COPY, fi
                 stream.write(piece)
         return COPY_ROWS
 
+    def load_file() -> int:
+        command = [server.launcher, "import", file, "--table", "docs", "--dir", server.cluster]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        return COPY_ROWS
+
+    if "import" in names:
+        file = Path("docs.tsv")
+        file.write_bytes(b"".join([b"id\tn\tbody\n", *pieces]))
     for name in names:
         server.create(TABLETS)
         if server.cluster:
-            server.sql.execute("CALL minitable.create_sample('docs', %s)", [rate])
-        server.report(name, load)
+            server.sql.execute(f"CALL minitable.create_sample('docs', '{rate}', wait => true)".encode())
+        server.report(name, load_file if name == "import" else load)
         server.require("SELECT count(*), sum(id) FROM docs", COPY_ROWS, sum(keys))
 
 
@@ -138,16 +147,14 @@ def commits(server: Server) -> None:
     for order in ("strict", "by_key") if server.cluster else ("strict",):
         server.create(TABLETS)
         if server.cluster:
-            server.sql.execute("CALL minitable.create_sample('docs', '1%')")
+            server.sql.execute("CALL minitable.create_sample('docs', '1%', wait => true)")
             server.sql.execute(f"SET minitable.batch_order = {order}".encode())
         rows: dict[int, int] = {}
-        for kind in "all columns", "counter":
+        for kind in "all columns", "counter", "all columns":
             batch_kind(server, f"scattered, {order}", kind, rows)
-    copy(server, "1%")
-    if server.sql.execute("SELECT 1 FROM pg_settings WHERE name = 'minitable.atomic'").fetchone():
-        server.sql.execute("SET minitable.atomic = off")
-        copy(server, "1%", ("COPY, row by row",))
-        server.sql.execute("RESET minitable.atomic")
+    if server.cluster:
+        server.sql.execute("RESET minitable.batch_order")
+    copy(server, "1%", ("COPY, first", "COPY, again", *(["import"] if server.cluster else [])))
 
 
 def main() -> None:
@@ -155,9 +162,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("address")
     parser.add_argument("--cluster", type=Path, help="Minitable's folder; without it, the server is PostgreSQL")
+    parser.add_argument("--launcher", help="the bin/minitable that started it")
     parser.add_argument("stages", nargs="*")
     options = parser.parse_intermixed_args()
-    server = Server(options.address, options.cluster)
+    server = Server(options.address, options.cluster, options.launcher)
     for stage in options.stages or stages:
         stages[stage](server)
 
