@@ -123,6 +123,8 @@ specification that it was built to. None of them is in this repository.
 - [Lanes: overload without collapse](lanes.md)
 - [Kept plans](kept-plans.md)
 - [The automatic rate](automatic-rate.md)
+- [A gate for estimates](estimates-gate.md)
+- [Exact, bounded or refused](exact-or-refused.md)
 - [Estimates from samples by site](estimates-by-site.md)
 - [Columns generated from the key](generated-columns.md)
 - [Looking keys up in joins](drilling-down.md)

@@ -13,3 +13,5 @@
 - `-make_interval(secs => avg(x))` and groups by `unnest(array_remove(ARRAY[a, b], NULL))` are refused needlessly.
 
 **Tests.** `AbsentFiguresTest` has one for the offset, and a `@KnownBug` for the first, second and fourth of the others.
+
+**Since 0.6,** the first three of the open cases are [mended](../exact-or-refused.md#picks-among-groups).

@@ -17,3 +17,5 @@ A second tester found that `sum(c / y)` and `sum(exp(-y))` still overlook a `NaN
 No field is new: by reading, a gateway of 0.4 leaves these rows out of its lists, and a tablet server of 0.4 sends none.
 
 **Tests.** `InfiniteValuesTest`, `TabletTailTest` and `SurveyorTest`. Two of the latter's cases had asserted the fault: that the tail leaves out `NaN`, and that a mean which is `NaN` has a finite bound.
+
+**Since 0.6,** the divisors, exponents and logarithms are [mended](../exact-or-refused.md#values-that-are-not-finite).

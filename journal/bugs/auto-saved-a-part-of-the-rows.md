@@ -11,3 +11,5 @@
 **Cost.** Such a statement now fails with `0A000` or `53000`. A list, a `min` or a `max` whose source is always too slow scans for `max_staleness` at each refresh.
 
 **Test.** `AutomaticRateTest.aPartOfTheRowsIsNeverSaved` and `aSamplesRowsAreListedWithAWarning`.
+
+**Since 0.6,** a plain list is [exact or refused](../exact-or-refused.md#lists-and-extremes-under-auto) too.

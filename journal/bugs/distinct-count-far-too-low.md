@@ -13,3 +13,5 @@
 **Cost.** 8% of the counts that were within 25% are now NULL or refused.
 
 **Test.** `GroupedDistinctCountsTest.aCountThatMayBeFarTooLowIsNull`.
+
+**Since 0.6,** [one rule](../exact-or-refused.md#extrapolated-figures-at-a-fixed-rate) replaces these thresholds.

@@ -23,3 +23,5 @@ Refusing sites' totals at a quarter in place of a half answered 39, of which the
 **Cost.** Such a total also groups the sample of rows by site. A condition that those rows cannot evaluate is taken to keep the large sites, so some fair totals are refused.
 
 **Test.** `SiteCoverageTest.aBareTotalIsRefusedOrSeldomFarOff` and `MisleadingEstimatesTest.theGroupsOverABarThatOnlyTheLuckiestPasses`. `BiasTest`, `GroupedDistinctCountsTest` and `SiteCoverageTest` each have a `@KnownBug`.
+
+**Since 0.6,** [one rule](../exact-or-refused.md#extrapolated-figures-at-a-fixed-rate) replaces these checks.

@@ -131,6 +131,16 @@ class BiasTest {
         assertThat(runs).anyMatch(run -> run.verdict == Verdict.BIASED).noneMatch(Run::isFarOff);
     }
 
+    @Test
+    void anAggregateOfTheGroupsUnderABarIsNotOffTwofold(@TempDir Path directory) {
+        List<Run> runs = runsOn(
+                GroupedRows.Shape.TIED_SHALLOW_ZIPF,
+                directory,
+                53,
+                queries -> queries.limit(40).filter(query -> query.matches(".* n < \\d.*") && !query.contains("LIMIT")));
+        assertThat(runs).isNotEmpty().noneMatch(Run::isOffTwofold);
+    }
+
     private static List<Run> runsOn(
             GroupedRows.Shape shape, Path directory, long seed, UnaryOperator<Stream<String>> choice) {
         var random = new SplittableRandom(

@@ -47,16 +47,6 @@ class MisleadingEstimatesTest extends OnNumbers {
                 "SELECT 0, avg(n) FROM (%s) t WHERE n > %d GROUP BY 1".formatted(totals, ROWS / groups + 1), "10%");
     }
 
-    /** Half of the rows are in a group that is clearly over the bar. The others tie just over it, so the source has none under it. */
-    @ParameterizedTest
-    @ValueSource(ints = {2, 4, 5, 8, 10})
-    void theGroupsUnderABarThatOnlyTheUnluckiestPass(int groups) {
-        String totals = "SELECT count(*) n FROM numbers GROUP BY CASE WHEN copy < %d THEN copy %% %d END"
-                .formatted(ROWS / 2, groups);
-        assertRefused(
-                "SELECT 0, avg(n) FROM (%s) t WHERE n < %d GROUP BY 1".formatted(totals, ROWS / 2 / groups), "10%");
-    }
-
     @Test
     void theFirstOfEqualGroups() {
         String first = "SELECT count(*) n FROM numbers GROUP BY copy % 22 ORDER BY 1 DESC LIMIT ";
