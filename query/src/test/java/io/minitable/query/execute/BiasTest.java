@@ -137,7 +137,8 @@ class BiasTest {
                 GroupedRows.Shape.TIED_SHALLOW_ZIPF,
                 directory,
                 53,
-                queries -> queries.limit(40).filter(query -> query.matches(".* n < \\d.*") && !query.contains("LIMIT")));
+                queries ->
+                        queries.limit(40).filter(query -> query.matches(".* n < \\d.*") && !query.contains("LIMIT")));
         assertThat(runs).isNotEmpty().noneMatch(Run::isOffTwofold);
     }
 

@@ -160,6 +160,13 @@ class LeadingGroupsTest extends OnCrawlTables {
                     && sql.contains("NOT ok), 9) > 5")) {
                 return List.of(refusal.getMessage());
             }
+            // The winners' distinct counts are checked where they are computed, so without the probes too.
+            if (refusal instanceof Unsettled unsettled
+                    && unsettled.reason() == Refusal.UNBOUNDED_FIGURE
+                    && !query.isExact()
+                    && sql.contains("ORDER BY count(DISTINCT")) {
+                return List.of(refusal.getMessage());
+            }
             assertThat(query.isExact()
                             || (Probe.allIn(plan.finalQuery()).isEmpty()
                                     && !query.estimates().listsBareTotals()))
