@@ -21,6 +21,7 @@ A histogram that a tool computes from rows showed a tenth of the pages, and a ti
 That deleted the four kinds of `Precision`, the warning, and the separate refusal for saved results.
 
 - **Rejected: refusing only the extremes that are shown or sorted by.** That needs an analysis of uses, and `HAVING max(status) >= 500` drops groups just as silently. The simple rule loses settled tests such as `max(ms) < 500`. No panel of the corpora was lost that way.
+- **A wrong first cut.** It refused whatever had the notice about lists. That refused an array of groups' sums, which is a breakdown, and passed `array_agg` of groups' keys, which had no such notice.
 - **Found on the way.** Only the first 1,000 rows had been computed when a `LIMIT` was judged, so a larger one never counted as filled.
 - **Cost.** One of the hundred questions, a list of the most clicked pages, went from far off to refused in all six draws. A query with a `max` now asks for its column's limits, which scans the table once.
 

@@ -246,7 +246,11 @@ record CheckSubqueries(ScalarReader reader) {
         if (!isKnown && (isCorrelated ? outer != Shape.COMPLETE : outer.isRows())) {
             throw Refusal.JOIN.error();
         }
-        if (!isKnown) {
+        // The automatic rate judges a list of groups' figures as it does a breakdown.
+        boolean isBreakdown = scaling().isJudged()
+                && inner.shape().isGroups()
+                && inner.meaningOf(inner.ownColumns().getFirst()).kind().isEstimate();
+        if (!isKnown && !isBreakdown) {
             scaling().note(Caveat.LIST);
         }
         return new Read(rewritten(subquery, inner), isKnown ? Meaning.EXACT : Meaning.of(Kind.LIST));

@@ -264,13 +264,15 @@ final class ScaleAggregates {
                             binding.variable(),
                             expression -> ofRows.isFixedWith(expression, binding.variable(), written));
         }
-        boolean mayLackExtreme = RowAggregates.EXTREMES.contains(written.name())
-                && (isOfRows
-                        || (mergesRows
-                                && !operands.kind().isEstimate()
-                                && scaling.absentGroups().mayBeAmong(input, written.children())));
+        boolean mayLackValues = isOfRows
+                || (mergesRows
+                        && !operands.kind().isEstimate()
+                        && scaling.absentGroups().mayBeAmong(input, written.children()));
+        if (mayLackValues && LISTS.contains(written.name())) {
+            scaling.note(Caveat.LIST);
+        }
         return new Read(
-                mayLackExtreme
+                mayLackValues && RowAggregates.EXTREMES.contains(written.name())
                         ? PartialAnswers.checkedExtreme(binding.variable(), result.scalar(), scaling)
                         : result.scalar(),
                 result.meaning().perGroup(isExact && operands.isPerGroup()));

@@ -20,6 +20,8 @@ class PartialAnswersTest extends OnShops {
                 "SELECT count(*), array_agg(DISTINCT day) FROM sales",
                 "SELECT (SELECT day FROM sales ORDER BY day DESC LIMIT 1)",
                 "SELECT ARRAY(SELECT DISTINCT day FROM sales)",
+                "SELECT array_agg(day) FROM (SELECT day, count(*) FROM sales GROUP BY 1) t",
+                "SELECT string_agg(day::text, ',') FROM (SELECT DISTINCT day FROM sales) t",
                 "SELECT day, bool_or(online = 1) FROM sales GROUP BY 1",
                 "SELECT count(*) FROM sales UNION ALL SELECT id FROM sales WHERE fraud = 1"
             })
@@ -63,6 +65,16 @@ class PartialAnswersTest extends OnShops {
             })
     void anExactExtremeStandsBesideEstimates(String sql) {
         assertThat(automatic(sql)).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ARRAY(SELECT count(*) FROM sales GROUP BY region ORDER BY region)",
+                "SELECT json_agg(t) FROM (SELECT region, count(*) FROM sales GROUP BY 1) t"
+            })
+    void aListOfGroupsFiguresIsJudgedAsABreakdown(String sql) {
+        assertThat(automatic(sql)).hasSize(1);
     }
 
     @ParameterizedTest
