@@ -253,8 +253,8 @@ final class Rescuer {
                 note.accept("listed as lost: the writes to %s of table %d after %s"
                         .formatted(
                                 Messages.range(loss.getKeys()), loss.getTableId(), Micros.toInstant(loss.getFrom())));
-                // Unless disks went back, only a force loses writes, and its notice alone has to be true.
-                if (undone.isPresent() || isOfARevival(loss)) {
+                // Unless disks went back, only a force loses writes, and its notice alone has to be true of its own tablet.
+                if (undone.isPresent() || isOfARevival(loss) || isOfAPartInDoubt(loss)) {
                     excuses.addReported(
                             loss.getTableId(), Messages.range(loss.getKeys()), loss.getFrom(), world.nowNanos());
                 }
@@ -279,6 +279,11 @@ final class Rescuer {
         return revivedIds.contains(loss.getTableId())
                 && loss.getFrom() == 0
                 && Messages.range(loss.getKeys()).equals(KeyRange.ALL);
+    }
+
+    /** A forced home may have lost a decision. The manual has the commit's parts on other tablets listed then. */
+    private static boolean isOfAPartInDoubt(LostWrites loss) {
+        return loss.getNotesList().stream().anyMatch(text -> text.contains("may have lost its decision"));
     }
 
     void requireNoFalseLoss() {
