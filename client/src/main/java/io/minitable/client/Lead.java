@@ -30,7 +30,7 @@ final class Lead {
     long micros(int parts, long writes, CommitHistory history, int doublings) {
         long slackMicros = Math.min(MAX_SLACK_MICROS, MICROS_A_PART * parts + MICROS_A_WRITE * writes);
         long doubled = (usualMicros() + slackMicros) << Math.min(history.misses() + doublings, 16);
-        return Math.min(MAX_MICROS, Math.max(doubled, 3 * history.slowNanos() / 1_000));
+        return Math.min(MAX_MICROS, Math.max(doubled, 2 * history.slowNanos() / 1_000));
     }
 
     /** A part waits for two thirds of the lead. */

@@ -253,7 +253,8 @@ final class Rescuer {
                 note.accept("listed as lost: the writes to %s of table %d after %s"
                         .formatted(
                                 Messages.range(loss.getKeys()), loss.getTableId(), Micros.toInstant(loss.getFrom())));
-                // Unless disks went back, only a force loses writes, and its notice alone has to be true of its own tablet.
+                // Unless disks went back, only a force loses writes, and its notice alone has to be true of its own
+                // tablet.
                 if (undone.isPresent() || isOfARevival(loss) || isOfAPartInDoubt(loss)) {
                     excuses.addReported(
                             loss.getTableId(), Messages.range(loss.getKeys()), loss.getFrom(), world.nowNanos());

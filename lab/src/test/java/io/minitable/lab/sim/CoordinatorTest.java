@@ -25,7 +25,9 @@ import io.minitable.core.SqlState;
 import io.minitable.lab.sim.CommitScene.Program;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitRequest;
+import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.CommitStep.StepCase;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
@@ -395,7 +397,7 @@ class CoordinatorTest {
 
         world.await(commitInSteps(app.client.beginCommit()));
 
-        assertThat(leads).hasSize(3).isSorted();
+        assertThat(leads).hasSize(4).isSorted();
     }
 
     private CompletableFuture<CommitResult> commitInSteps(CommitAttempt attempt) {
@@ -404,6 +406,25 @@ class CoordinatorTest {
                 .exceptionallyCompose(failure -> MinitableException.from(failure) instanceof RestartCommitException
                         ? commitInSteps(attempt.next())
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    @Test
+    void tabletsWithSlowLogsLengthenTheLeadOfAFirstAttempt() {
+        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> node.slowSyncs(Duration.ofSeconds(1)));
+        CommitAttempt attempt = app.client.beginCommit();
+        world.await(attempt.stage(puts(app.sampled, 1, SPREAD)));
+        world.await(attempt.stage(puts(app.sampled, 1, 2, 31, 61)));
+        List<Long> leads = new ArrayList<>();
+        scene.network.observe(packet -> {
+            if (packet.message() instanceof CommitResponse answer
+                    && answer.getState().getHeldAt() != 0) {
+                leads.add(answer.getState().getHeldAt() - answer.getState().getTime());
+            }
+        });
+
+        world.await(attempt.commit(List.of()).handle((_, _) -> true));
+
+        assertThat(leads).anyMatch(micros -> micros > 400_000);
     }
 
     @Test

@@ -101,7 +101,7 @@ final class CommitProposer {
         var next = new Waiting(
                 Commits.Step.newBuilder()
                         .setKey(key.toByteString())
-                        .setStep(withTimeToSend(step))
+                        .setStep(withOwnLead(step))
                         .build(),
                 new CompletableFuture<>());
         waiting.addLast(next);
@@ -114,17 +114,20 @@ final class CommitProposer {
         return Gate.ATOMIC_COMMITS.isOpenAt(replicas.clusterVersion());
     }
 
-    private CommitStep withTimeToSend(CommitStep step) {
+    /** Lengthens a hold's lead for a slow log, and by the time that a large part's rows need to get ahead. */
+    private CommitStep withOwnLead(CommitStep step) {
         CommitPart part = parts.get(step.getCommit());
-        return part == null
-                        || !step.hasHold()
-                        || !(replicas.partTimes().goesAhead(part) || PartTimes.isShownAhead(part))
-                ? step
-                : step.toBuilder()
-                        .setHold(step.getHold().toBuilder()
-                                .setLeadMicros(step.getHold().getLeadMicros()
-                                        + replicas.partTimes().sendingMicros(step.getCommit(), replicas.leading())))
-                        .build();
+        if (part == null || !step.hasHold()) {
+            return step;
+        }
+        long micros = Math.max(
+                step.getHold().getLeadMicros(), replica.proposer().delay().leastLeadMicros());
+        if (replicas.partTimes().goesAhead(part) || PartTimes.isShownAhead(part)) {
+            micros += replicas.partTimes().sendingMicros(step.getCommit(), replicas.leading());
+        }
+        return step.toBuilder()
+                .setHold(step.getHold().toBuilder().setLeadMicros(micros))
+                .build();
     }
 
     /** Keeps the commit's part from lapsing for a while. */

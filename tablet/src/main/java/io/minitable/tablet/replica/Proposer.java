@@ -69,6 +69,7 @@ public final class Proposer {
     }
 
     private final Loop loop;
+    private final LogDelay delay = new LogDelay();
     private final RandomGenerator random;
     private final ProposalTurns turns;
     private final NodeTime time;
@@ -153,6 +154,10 @@ public final class Proposer {
         });
     }
 
+    LogDelay delay() {
+        return delay;
+    }
+
     /** Proposes no write until the work has ended. One such work runs at a time. */
     <T> CompletableFuture<T> holdingWrites(Supplier<CompletableFuture<T>> work) {
         if (holdingWrites) {
@@ -183,8 +188,10 @@ public final class Proposer {
         // An entry that an older replica cannot read would halt it at every start.
         KnownFields.requireAllowed(entry.command, clusterVersion.get());
         inFlight.add(entry);
+        long proposedNanos = loop.nanoTime();
         return replica.group().propose(entry.bytes).whenComplete((_, failure) -> {
             release.run();
+            delay.observe(loop.nanoTime() - proposedNanos);
             inFlight.remove(entry);
             doubtsAtLastEntry = failure == null ? doubts : doubtsAtLastEntry;
             drainSoon();
