@@ -39,7 +39,7 @@ enum PlantedBug {
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            531, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            10879, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
             265,
             "tablet.state.Absorption",
