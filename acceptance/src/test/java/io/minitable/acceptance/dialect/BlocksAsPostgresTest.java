@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -123,6 +125,36 @@ class BlocksAsPostgresTest extends BesidePostgres {
                 for (String table : List.of("own_a", "own_b", "own_log")) {
                     step(pair, "SELECT * FROM " + table);
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            smallint    | i                                     | real          | i / 3.0
+            varchar(9)  | concat('é', i)                        | jsonb         | jsonb_build_object('n', i)
+            uuid        | md5(i::text)::uuid                    | text[]        | ARRAY['a', NULL, i::text]
+            bytea       | decode(md5(i::text), 'hex')           | float8        | 1 / i::float8
+            date        | date '2027-01-01' + i                 | numeric(30,9) | i / 7.0
+            timestamptz | to_timestamp(i * 1000.5)              | boolean       | i > 2
+            """)
+    void heldKeysAndValuesOfAnyTypeMeetTheStoredOnes(String keyType, String key, String type, String value)
+            throws Exception {
+        String insert = "INSERT INTO own_typed SELECT %s, i, %s FROM generate_series".formatted(key, value);
+        try (Pair pair = connect()) {
+            for (String sql : List.of(
+                    "DROP TABLE IF EXISTS own_typed",
+                    "CREATE TABLE own_typed (k %s PRIMARY KEY, n integer, v %s)".formatted(keyType, type),
+                    insert + "(1, 4) i",
+                    "BEGIN",
+                    insert + "(5, 6) i",
+                    "DELETE FROM own_typed WHERE n IN (1, 5)",
+                    "UPDATE own_typed SET n = -n WHERE n <> 3",
+                    "SELECT * FROM own_typed",
+                    "SELECT k, v FROM own_typed ORDER BY k LIMIT 2",
+                    "COMMIT",
+                    "SELECT * FROM own_typed")) {
+                assertThat(step(pair, sql)).isTrue();
             }
         }
     }

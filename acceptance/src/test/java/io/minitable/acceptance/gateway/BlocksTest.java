@@ -215,6 +215,18 @@ class BlocksTest {
     }
 
     @Test
+    void aPlanShowsTheHeldRowsAndACursorKeepsThemPastTheCommit() throws Exception {
+        load("INSERT INTO %s VALUES (3, 30)");
+        assertThat(own("EXPLAIN ANALYZE SELECT * FROM %s")).contains("UNION ALL");
+        load("DECLARE kept CURSOR WITH HOLD FOR SELECT id FROM %s ORDER BY id");
+        load("DELETE FROM %s");
+        loader.connection().commit();
+
+        assertThat(own("FETCH ALL FROM kept")).isEqualTo("1 2 3");
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
     void aLargeBlockIsReadWhole() throws Exception {
         load("INSERT INTO %s SELECT i, 1 FROM generate_series(3, 300000) i");
 
