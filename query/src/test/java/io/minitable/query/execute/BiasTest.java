@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.math.Stats;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -123,12 +124,26 @@ class BiasTest {
 
     @Test
     void aBiasedMedianOfTiedGroupsThatPassesIsNotFarOff(@TempDir Path directory) {
-        List<Run> runs = runsOn(
+        List<Run> runs = mediansOfTiedGroups(directory);
+        assertThat(runs).anyMatch(run -> run.verdict == Verdict.BIASED).noneMatch(Run::isFarOff);
+    }
+
+    @Test
+    @KnownBug(
+            value = "at a fixed rate, the checks miss some bias among groups that tie",
+            failsWith = "biased medians that were answered")
+    void aBiasedMedianOfTiedGroupsIsRefused(@TempDir Path directory) {
+        assertThat(mediansOfTiedGroups(directory))
+                .as("biased medians that were answered")
+                .noneMatch(run -> run.verdict == Verdict.BIASED && run.isAnswered);
+    }
+
+    private static List<Run> mediansOfTiedGroups(Path directory) {
+        return runsOn(
                 GroupedRows.Shape.TIED_TIERS,
                 directory,
                 53,
                 queries -> queries.limit(40).filter(query -> query.contains("percentile_cont")));
-        assertThat(runs).anyMatch(run -> run.verdict == Verdict.BIASED).noneMatch(Run::isFarOff);
     }
 
     @Test
