@@ -26,8 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client is told, and what its next statements meet, when its writes are stopped halfway. */
 class InterruptedWritesTest {
-    private static final String HIDDEN_TABLETS =
-            "SELECT 1 FROM minitable.tablets WHERE table_name LIKE 'pg_temp%' AND state <> 'starting'";
+    private static final String HIDDEN_TABLETS = "SELECT 1 FROM minitable.tablets WHERE table_name LIKE 'pg_temp%'";
 
     private static TestCluster cluster;
 
@@ -96,7 +95,8 @@ class InterruptedWritesTest {
                     query("BEGIN; " + emptying + "; INSERT INTO reloaded SELECT generate_series(1, 1000000); COMMIT"));
             await().atMost(TestCluster.PATIENCE)
                     .pollInterval(Duration.ofMillis(5))
-                    .until(() -> !cluster.query(HIDDEN_TABLETS).isEmpty()
+                    .until(() -> !cluster.query(HIDDEN_TABLETS + " AND state <> 'starting'")
+                                    .isEmpty()
                             || cluster.query("SELECT 1 FROM reloaded WHERE id = -1")
                                     .isEmpty());
             cluster.kill(gateway);
