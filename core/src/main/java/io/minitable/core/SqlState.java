@@ -35,6 +35,7 @@ public record SqlState(String code) {
     public static final SqlState OVERLOADED = new SqlState("53000");
     public static final SqlState DISK_FULL = new SqlState("53100");
     public static final SqlState OUT_OF_MEMORY = new SqlState("53200");
+    public static final SqlState TOO_MANY_LOCKS = new SqlState("53400");
     public static final SqlState LIMIT_EXCEEDED = new SqlState("54000");
     public static final SqlState NOT_IN_PREREQUISITE_STATE = new SqlState("55000");
     public static final SqlState OBJECT_IN_USE = new SqlState("55006");

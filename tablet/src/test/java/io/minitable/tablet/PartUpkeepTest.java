@@ -175,7 +175,7 @@ class PartUpkeepTest {
 
     @Test
     void aPartWhoseKeysOutgrowTheirMemoryIsRefusedAndSmallOnesGoOn() {
-        assertFails(() -> stageAndHold(100_000), SqlState.LIMIT_EXCEEDED);
+        assertFails(() -> stageAndHold(100_000), SqlState.TOO_MANY_LOCKS);
 
         assertThat(cluster.stage(cluster.commit(0).stage(put(-1, "a")))
                         .getStaged()

@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import io.minitable.control.ControlClient;
 import io.minitable.core.Collation;
 import io.minitable.core.Column;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Result;
@@ -86,8 +88,14 @@ final class SavedQuery {
 
     private String save(String name, TableSchema schema, NewRows rows) {
         if (!context.isInBlock() && context.session().transaction().commitsAtomically() && rows.count() > 0) {
-            commitWithTable(name, schema, rows);
-            return "SELECT " + rows.count();
+            try {
+                commitWithTable(name, schema, rows);
+                return "SELECT " + rows.count();
+            } catch (MinitableException failure) {
+                if (!failure.is(SqlState.TOO_MANY_LOCKS)) {
+                    throw failure;
+                }
+            }
         }
         long toldId = new Definitions(context).create(name, schema, Map.of(), false);
         long id = toldId != 0 ? toldId : TableChange.idByName(context.confirmedCatalog(), name, schema);

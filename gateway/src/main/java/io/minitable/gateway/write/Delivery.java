@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>They are <em>held</em> if the transaction has other statements that write, or may have.
  *   <li>Otherwise they are <em>committed</em> at once, straight from the statement's spool.
- *   <li>They go <em>row by row</em> if there is only one, for which that is the same, or if the session has no atomic commits.
+ *   <li>They go <em>row by row</em> if there is only one, for which that is the same, if the session has no atomic commits, or if
+ *       the servers cannot lock so many keys.
  * </ul>
  */
 final class Delivery {
@@ -124,10 +125,14 @@ final class Delivery {
             requireNonNull(returning).tryOn(changes.reader());
         }
         if (isAtomic && changes.count() > 1) {
-            commit(changes, revision);
-        } else {
-            sentRows += Sender.send(context, table, changes, revision, this::report);
+            try {
+                commit(changes, revision);
+                return;
+            } catch (MinitableException failure) {
+                AtomicCommit.giveUpIfOversized(context, failure);
+            }
         }
+        sentRows += Sender.send(context, table, changes, revision, this::report);
     }
 
     private void report(Change made) {
@@ -210,6 +215,9 @@ final class Delivery {
                     && (transaction.endsWithStatement() || isRevisable() || returning.needsTimestamp())) {
                 returning.tryOn(revised.applyTo(made.reader()));
                 statement.revised = revised;
+                if (returning.needsTimestamp()) {
+                    context.held().requireOneTimestamp();
+                }
                 timestamp = context.commitHeld();
             }
             reportAll(revised.applyTo(made), timestamp);

@@ -54,7 +54,7 @@ final class StageAdmission {
         }
         if (isLarge(stage, leader)
                 && replicas.parts().mapToLong(CommitPart::heapBytes).sum() > maxLockBytes) {
-            return SqlState.LIMIT_EXCEEDED.error(
+            return SqlState.TOO_MANY_LOCKS.error(
                     "tablet server " + serverName + " has no memory to lock more rows",
                     "Nothing was written. Commit fewer rows at a time, or raise tablet.lock_bytes.");
         }
