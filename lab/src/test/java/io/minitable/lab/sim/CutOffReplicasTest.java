@@ -7,18 +7,24 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
+import io.minitable.protocol.AttendRequest;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.CheckLeadersRequest;
+import io.minitable.protocol.JavaClient;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.protocol.RouteNews;
 import io.minitable.protocol.ServerList;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +127,20 @@ class CutOffReplicasTest {
         scene.runSeconds(5);
 
         assertThatThrownBy(this::force).hasMessageEndingWith("loader");
+    }
+
+    /** The same entry stands for the clients of release 0.4 in a cluster that was upgraded from it. */
+    @Test
+    void itWaitsTooForAClientThatTheListHadNoRoomFor() {
+        haveAFullListOfOthersAttend(false);
+        var _ = open(program());
+        cutOffWith(majority);
+        haveAFullListOfOthersAttend(true);
+
+        assertThatThrownBy(this::force).hasMessageContaining("release 0.4");
+
+        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
+        force();
     }
 
     @Test
@@ -383,6 +403,18 @@ class CutOffReplicasTest {
 
         members.forEach(SimulatedNode::crash);
         return () -> members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
+    }
+
+    private void haveAFullListOfOthersAttend(boolean toLeave) {
+        var process = scene.cluster.operator().process();
+        var controllers = new ControllerChannel(process.loop(), process.rpc(), SimulatedCluster.CONTROLLERS);
+        var _ = scene.world.await(Futures.all(LongStream.rangeClosed(1, 4_096)
+                .mapToObj(id -> AttendRequest.newBuilder()
+                        .setClient(JavaClient.newBuilder().setId(id).setName("other"))
+                        .setLeaves(toLeave)
+                        .build())
+                .map(request -> controllers.call(RoutingMethods.ATTEND, request, Duration.ofMinutes(1)))
+                .toList()));
     }
 
     private MinitableClient program() {

@@ -37,7 +37,8 @@ class ReloadedSamplesTest {
     /** It does what a gateway does that reloads a table row by row, and dies just after the swap. */
     @Test
     @KnownBug(
-            value = "A row-by-row reload's rows have the times of the filling until the gateway has written them again.",
+            value =
+                    "A row-by-row reload's rows have the times of the filling until the gateway has written them again.",
             failsWith = "a row's time, against a watermark that lacked it")
     void noWatermarkHasPassedTheRowsThatTheSwapShows() {
         var client = MinitableClient.on(
