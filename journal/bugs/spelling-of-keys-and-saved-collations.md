@@ -19,7 +19,7 @@ A key of `GROUP BY`, `ORDER BY` or `DISTINCT ON` is the first item or key that i
 
 **A wrong guess.** We took the exception for uncorrelated subqueries for an oversight. But PostgreSQL does keep the value of a repeated `(SELECT 7)` in subtotals, so only `grouping` matches it.
 
-**Left.** Two `EXISTS` without a `FROM` that differ only in their select lists are one key.
+**A last case.** Two `EXISTS` without a `FROM` that differed only in their select lists were one key, so `ROLLUP` gave other rows than PostgreSQL. Binding drops those items, so they now count as spelling. That alone changed nothing: such subqueries have no variable, so their trees were equal before any spelling was compared. A later twin now gets one more empty projection.
 
 **Tests.** `RespeltKeysTest`, which tries 15 pairs of spellings in seven places.
 
@@ -45,6 +45,6 @@ A key of `GROUP BY`, `ORDER BY` or `DISTINCT ON` is the first item or key that i
 
 **Fix.** The same here. Views and functions now store the cluster version that they were made under, and earlier ones keep the default collation.
 
-**Left.** A column's default stores no version, so `convert_from` has the default collation in all of them.
+**Defaults.** They store no version, so at first all of them kept the default collation, new ones too. They now follow the cluster's version, which changes no stored row. A version for each column would only have kept a wrong answer for older ones.
 
 **Tests.** `schema/saved.sql` and `ReleasedViewsTest`.

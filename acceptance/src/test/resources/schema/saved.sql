@@ -40,6 +40,8 @@ select lower(convert_from(convert_to(plain, 'UTF8'), 'UTF8')), lower(convert_fro
 create view decoded as select convert_from(convert_to(plain, 'UTF8'), 'UTF8') t from words
 create function decoded_lower(b bytea) returns text return lower(convert_from(b, 'UTF8'))
 select lower(t), decoded_lower('\xc389') from decoded
+create table defaulted (id int primary key, t text default lower(convert_from('\xc389', 'UTF8')))
+insert into defaulted (id) values (1) returning t
 -- A whole row is the same whatever its collations are.
 create view lettered as select k, plain collate "C" as t from words
 create view whole as select to_jsonb(lettered) j from lettered

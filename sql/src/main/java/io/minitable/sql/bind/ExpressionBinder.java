@@ -408,10 +408,17 @@ final class ExpressionBinder {
 
     private Scalar subquery(Subquery subquery) {
         if (subquery.kind() == SubqueryKind.EXISTS) {
-            Relation rows =
-                    new QueryBinder(context).bind(subquery.query(), scope).relation();
+            Output output = new QueryBinder(context).bind(subquery.query(), scope);
+            Relation rows = output.relation();
+            // The items that its rows do not compute are dropped here.
+            List<Scalar> dropped = output.columns().stream()
+                    .map(Output.Named::value)
+                    .filter(item -> !Scalars.contains(item, rows.columns()::contains))
+                    .map(Outlines::of)
+                    .toList();
+            context.spelling().addAll(dropped);
             return new Scalar.Subquery(
-                    Scalar.SubqueryKind.EXISTS, List.of(), "", new Relation.Project(rows, List.of()), SqlType.BOOLEAN);
+                    Scalar.SubqueryKind.EXISTS, List.of(), "", subqueries.withoutItems(rows, dropped), SqlType.BOOLEAN);
         }
         Relation relation = subqueryOutput(subquery.query(), 1).project(context);
         SqlType type = collations.noteRead(relation.columns().getFirst()).type();

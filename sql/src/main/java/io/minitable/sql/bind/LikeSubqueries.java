@@ -2,8 +2,10 @@ package io.minitable.sql.bind;
 
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.syntax.Expression;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +30,28 @@ final class LikeSubqueries {
     private final Map<Expression, Scalar> firstByText = new HashMap<>();
     private final Map<Resolved, Scalar> firstByMeaning = new HashMap<>();
     private final Map<Scalar, Scalar> firstLike = new HashMap<>();
+    private final Map<Relation, List<List<Scalar>>> itemsByRows = new HashMap<>();
 
     void add(Expression written, Scalar value, List<Object> spelling) {
         uncompared.add(new Bound(written, value, List.copyOf(spelling)));
+    }
+
+    /**
+     * The rows of an {@code EXISTS}. Without a {@code FROM} they have no variable of their own, so two that differ only in their items
+     * would be equal trees. Each later list of items therefore gets one more empty projection.
+     */
+    Relation withoutItems(Relation rows, List<Scalar> items) {
+        Relation bare = new Relation.Project(rows, List.of());
+        if (rows.columns().isEmpty()) {
+            List<List<Scalar>> known = itemsByRows.computeIfAbsent(rows, _ -> new ArrayList<>());
+            if (!known.contains(items)) {
+                known.add(items);
+            }
+            for (int earlier = known.indexOf(items); earlier > 0; earlier--) {
+                bare = new Relation.Project(bare, List.of());
+            }
+        }
+        return bare;
     }
 
     /** Is equal for two values that are the same expression, even if they have subqueries or call {@code random()}. */

@@ -152,11 +152,9 @@ final class Relations {
         return inside != null || isInDefault;
     }
 
-    /** Stored text keeps the meanings that it was made with. A default does not say when that was, and has the earliest. */
+    /** A view or a function keeps the meanings that it was made with. A default only computes new rows, and has the cluster's. */
     boolean hasMeaningsOf(Gate change) {
-        return inside != null
-                ? change.isOpenAt(ClusterVersion.stored(inside.getVersion()))
-                : !isInDefault && change.isOpenAt(context.clusterVersion());
+        return change.isOpenAt(inside == null ? context.clusterVersion() : ClusterVersion.stored(inside.getVersion()));
     }
 
     /** The {@code version} of a view or a function that is made now. */

@@ -3,6 +3,7 @@ package io.minitable.tablet.server;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
 import io.minitable.query.execute.RowExpressions;
@@ -15,6 +16,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AddedColumns {
     private final TableSchema schema;
-    private final Instant now;
+    private final LoneTable names;
     private final RandomGenerator random;
     private final Map<Default, List<@Nullable Object>> fromEngine;
 
@@ -43,10 +45,14 @@ final class AddedColumns {
     record Default(int position, String sql) {}
 
     AddedColumns(
-            TableSchema schema, Instant now, RandomGenerator random, Map<Default, List<@Nullable Object>> fromEngine) {
+            TableSchema schema,
+            Instant now,
+            ClusterVersion version,
+            RandomGenerator random,
+            Map<Default, List<@Nullable Object>> fromEngine) {
         this.random = random;
         this.schema = schema;
-        this.now = now;
+        this.names = new LoneTable(schema, ZoneOffset.UTC, now, version);
         this.fromEngine = fromEngine;
     }
 
@@ -98,7 +104,7 @@ final class AddedColumns {
     }
 
     private BoundQuery query(Default wanted, int rows) {
-        return Defaults.query(schema.columns().get(wanted.position()), new LoneTable(schema, now), rows);
+        return Defaults.query(schema.columns().get(wanted.position()), names, rows);
     }
 
     /** Whether some row was not filled for want of a default that the engine has not been asked for. */
@@ -132,7 +138,7 @@ final class AddedColumns {
         return switch (call.name()) {
             case "random" -> new Scalar.Constant(random.nextDouble(), scalar.type());
             case "gen_random_uuid" -> new Scalar.Constant(randomUuid(), scalar.type());
-            case "clock_timestamp" -> new Scalar.Constant(now, scalar.type());
+            case "clock_timestamp" -> new Scalar.Constant(names.now(), scalar.type());
             default -> scalar;
         };
     }

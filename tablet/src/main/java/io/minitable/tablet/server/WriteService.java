@@ -143,7 +143,7 @@ public final class WriteService {
             return propose(request, checked, replica);
         }
         Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
-        var added = new AddedColumns(schema, now, environment.random(), defaults);
+        var added = new AddedColumns(schema, now, cluster.version(), environment.random(), defaults);
         WriteRequest screened = Screening.forColumns(checked, added);
         if (!added.needsEngine()) {
             return propose(request, screened, replica);
