@@ -13,10 +13,12 @@ The same reviewer wrote the restored tests and the one fix below, and nobody els
 | Every `buffered` block runs during an upgrade. | One that deletes, or changes several tables, gives `0A000` until `finish_upgrade`. |
 | A `buffered` commit computes again from a row that a rival changes after its checks. | It gives `40001`, with nothing written. |
 | A statement of over 4,096 rows tries its tablets first, and writes nothing if one is down. | Only if it is atomic. Before `finish_upgrade`, and under `minitable.atomic = off`, it leaves a part, with `40003`. |
+| A force loses writes only of its own tablet, and its notice says from when. | It can also take a commit's rows on sound tablets, if it [takes the outcome](lost-homes.md). Those are listed, but not in the notice. |
 | Only writes wait for controllers that fail during an erasure. | If they fail just as they decide a commit with DDL, reads of its tables wait too. |
 | Each row of a statement or batch has a `_commit_ts` of its own. | They share one. |
 | A `timestamp` or `date` expires in UTC. | It expires 12 hours later. A tablet that a server of 0.5 leads still goes by UTC. |
 | `auto` answers lists and extremes from a sample, with a notice. A fixed rate shows most distinct counts and totals across sites. | They are [refused or NULL](../docs/accuracy.md#what-passes-without-bounds) far more often. |
+| A stored default keeps its meaning. | One that changes the case of `convert_from` follows the collation `"C"` after `finish_upgrade`. |
 | A rolling upgrade can start from 0.4. | Nodes and clients of 0.4 are refused. |
 
 ## Tests
@@ -32,7 +34,7 @@ The same reviewer wrote the restored tests and the one fix below, and nobody els
 | `CutOffReplicasTest` | The client of the restored servers is now cut off during the moves, since it would hear of them. That is right, and `FormerServersTest` has the other case. The force's wait for unlisted clients had lost its test, though it is still in the product. **Restored.** |
 | The `@KnownBug`s of `UnfinishedUpgradeTest`, `ReloadedSamplesTest` and `BiasTest` | Deleted, or in `BiasTest` eased to "not far off", while all three still fail. **Restored,** with their rows in the README. The reload's bug remains only row by row. |
 | The other tests of estimates | Where a notice became a refusal, its test demands the refusal. Queries that are now NULL by themselves are checked beside their bounds, against the same values. |
-| The simulator's judges | None is eased. They also check snapshots, whole commits and conserved sums. |
+| The simulator's judges | One is eased, with its promise: after a force, `Rescuer` excuses a part on a sound tablet that is listed as in doubt. Such a listing without a disaster still fails the run. They now also check snapshots, whole commits and conserved sums. |
 | `PlantedBugTest` | It searches 600 seeds in place of 200, and now demands that the seed pass without the bug. The older bugs are planted in runs without commits, so nothing shows that a run with commits would catch them. |
 
 ## A load that 0.5 took was refused
