@@ -141,6 +141,7 @@ specification that it was built to. None of them is in this repository.
 **Testing and measuring**
 
 - [The whole-system simulator](simulator.md)
+- [Simulating commits](simulating-commits.md)
 - [What the first large campaigns with disasters found](disaster-campaigns.md)
 - [Checking every dashboard answer](checker.md)
 - [A second checker, and what it broke](independent-check.md)

@@ -47,9 +47,9 @@ enum PlantedBug {
             "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE(
             149, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
-    A_MISSING_FSYNC(33, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
+    A_MISSING_FSYNC(2624, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            134,
+            624,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -60,7 +60,7 @@ enum PlantedBug {
             ".setTabletId(split.getChildId()).clearBranches()"),
     A_SAMPLE_TAKING_A_SECOND_HISTORY(779, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            799, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
+            1875, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
     EVERY_LEADER_ON_ONE_BRANCH(731, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(209, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
@@ -69,7 +69,7 @@ enum PlantedBug {
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            244, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+            504, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
     BEATS_WAITING_BEHIND_A_LARGE_ENTRY(37, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
             495,
@@ -103,7 +103,7 @@ enum PlantedBug {
             "highest = Math.max(highest, state.getHeldAt());",
             "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
     A_COMMIT_WITHOUT_ITS_LAPSED_PART(0, Runs.COMMITS, "client.Holds", "!isSound || !held.equals(staged)", "false"),
-    A_FRONTIER_PASSING_A_HELD_PART(0, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
+    A_FRONTIER_PASSING_A_HELD_PART(2000, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
     A_SNAPSHOT_MISSING_A_HELD_PART(
             0, Runs.COMMITS, "tablet.pin.Pin", "&& keys.pendingUpTo(tablet.parts(), at).isEmpty()", ""),
     A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(

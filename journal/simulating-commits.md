@@ -1,0 +1,82 @@
+# Simulating commits
+
+## The problem
+
+Atomic commits had a [model](atomic-commits.md) without Raft, DDL or forces, and scripted tests that their authors had written. The
+[simulator](simulator.md) had a first load of commits and snapshots, and 150 seeds of it passed. But nothing showed that those operations
+succeeded, or that a check could fail.
+
+Counting came first, and found that **nine snapshots in ten failed** (5,772 of 6,425). They scanned a follower at once, before it had the pin.
+With four tries, three in four succeed. No seed sent a part ahead either, since that needs 64 kB and a table has 64 small rows. So the size of a drain
+became a setting, from which the two other sizes follow.
+
+## Decisions
+
+| how to conserve a sum | |
+| --- | --- |
+| The row holds its balance. | Not built. Values would repeat, and every other check relies on a value naming its write. |
+| **The row's value names its write, and the write names a balance.** | Chosen. The bank's rows then get all the checks of single keys too, and the excuses of disasters. |
+
+The total is zero and a missing row is zero, so a bank needs no funding, and transfers can insert and delete.
+
+A reload at `READ COMMITTED` conserves nothing: a transfer between its read and its commit is lost, and the table that it erases can hold no lock.
+So each change of the reserves also writes one row among the accounts, the mirror, with the reserves' table id and their sum. A reload is conditional on that row.
+The same row lets a rival truncate the reserves at any time. A table that is later than the mirror's has to add up to zero.
+
+**Faults are aimed at steps.** A hold lasts 40 ms. So the seed keeps one kind of step back, waits for its first request, and strikes its sender, its receiver or its tablet.
+
+**Old planted bugs run without commits.** Their seeds then outlast changes to commits. The five new ones that need seeds are only there to show that the random checks can fail.
+Each rule's own bug names a scripted test, which no change of timing moves.
+
+## What the planted bugs found
+
+Of 55 bugs, one for each rule, the tests that we first guessed caught 46. One patch was out of date, and three bugs were caught by another test.
+**Five rules had no test** where we looked: no lead at the clock's ceiling, a drain that raises the time, a tell that drops a part which is not held, and two
+that keep a block's emptied table from being read at an earlier watermark. They have one now.
+
+## What the seeds found
+
+No seed found a partial commit or a broken sum that no report covered.
+
+| seen as | cause | fix |
+| --- | --- | --- |
+| One seed of 266 never ended. | **A leader spun on its loop** while its log was stuck. A large part's drain entries are equal, so a refused one passed for the one in flight, and was proposed again at once. | It looks at the future, not the list. The virtual world fails a run that spins. |
+| One disaster seed of 149 lost a write 97 ms before the listed `lost_after`. | A sample replica lists four branches. Two merges had pushed the fork out, so it guessed the last branch that began early enough. That was the clock's leap: the restored leader had logged a drain before it heard the clock. | The guess steps back over brief branches before a leap, and below open holds. It is still a guess. Keeping 64 branches for each tablet was not tried: the file is written at every fold. |
+| A commit failed with `40001` after twelve attempts, in a scripted case made from a seed's trace. | A part that gave up early aborted others before the holds had all answered. That counted as lost rows, so the lead never grew. | It counts as a miss. |
+| Commits took 8 s each, long after the faults had ended. | The client's lead faded by an eighth a commit, and each commit waited for it. | It is at most 16 times the last decision's time. |
+| Two rivals did not end within 50 s while syncs took up to a second. | Doubling from 40 ms took five attempts of about 7 s. | See below. |
+
+### The lead on slow disks
+
+Two rivals commit eight rows over eight tablets, and every sync takes up to 950 ms. These are virtual seconds until both have ended, over 24 seeds.
+
+| each on top of the last | median | worst | seeds that missed the 50 s |
+| --- | --- | --- | --- |
+| Doubling | 52 | 68 | 4 of 265 |
+| Three times the quicker of two misses. Late holds count. No second try in one round. | 41 | 46 | 1 of 429 |
+| The first miss counts too, for as long as its stages took. | 34 | 36 | 3 of 192 |
+| Twice, not three times. **A leader whose log is slow lengthens the lead itself.** | 18 | 22 | SLOWSEEDS |
+
+The third step looked better here and was worse in the seeds. It overshot to the limit of 10 s, for which the rival then waited too. The mistake was to learn from failures,
+which cost the most just when they are needed. The leader knew all along how slow its log was.
+
+## Where the simulator was wrong
+
+- **Outcomes were left in the catalog** (7 of about 400 seeds, all with disasters; one was examined). They had a part in a forgotten table that could not be recovered, and
+  are rightly kept until it is discarded. The operator now discards it.
+- **A write on a sound tablet was lost after a force** (1 of 41 seeds that were made to force a home which was behind). It was a part dropped in doubt, and
+  `minitable.lost_writes` listed it, as the manual says. The checks had taken only the notice for a force's report.
+
+## Runs
+
+RUNS
+
+A seed with commits took about 5 CPU seconds on a crowded machine, and its profile is flat. The goal of 10,000 seeds was not reached, and a fault of one seed in
+a few thousand would probably have been missed.
+
+## Not covered
+
+- The gateway's spool and SQL. Blocks are made from the client's and the controllers' calls.
+- Views, and `ALTER` during a commit. Backups are there only as pins.
+- Parts of over 1,024 keys, and the bounds on locks.
+- A sum after a disaster is excused by any reported write to its tables. The checks of single keys stay exact.
