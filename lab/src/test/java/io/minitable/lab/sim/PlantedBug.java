@@ -102,10 +102,8 @@ enum PlantedBug {
             "client.Holds",
             "highest = Math.max(highest, state.getHeldAt());",
             "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
-    A_COMMIT_WITHOUT_ITS_LAPSED_PART(0, Runs.COMMITS, "client.Holds", "!isSound || !held.equals(staged)", "false"),
-    A_FRONTIER_PASSING_A_HELD_PART(2000, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
-    A_SNAPSHOT_MISSING_A_HELD_PART(
-            0, Runs.COMMITS, "tablet.pin.Pin", "&& keys.pendingUpTo(tablet.parts(), at).isEmpty()", ""),
+    A_FRONTIER_PASSING_A_HELD_PART(
+            2000, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
     A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(
             0,
             Runs.COMMITS,

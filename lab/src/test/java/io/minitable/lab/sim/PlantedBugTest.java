@@ -36,9 +36,7 @@ class PlantedBugTest {
             assertThat(found).isPresent();
             Catch caught = found.orElseThrow();
             System.out.println(bug + ": seed " + caught.seed() + ": " + caught.how());
-            assertThat(Simulation.failure(caught.seed(), bug.needsCommits()))
-                    .as("seed %d without the bug", caught.seed())
-                    .isEmpty();
+
             if (RENEWS) {
                 Files.writeString(
                         BUGS, Files.readString(BUGS).replaceFirst("(\\b" + bug + "\\(\\s*)\\d+", "$1" + caught.seed()));
@@ -64,6 +62,7 @@ class PlantedBugTest {
                     .as("a class that cannot be loaded twice would seem to catch every bug")
                     .noneMatch(LinkageError.class::isInstance));
             return outcome.filter(AssertionError.class::isInstance)
+                    .filter(_ -> Simulation.failure(seed, bug.needsCommits()).isEmpty())
                     .map(thrown -> new Catch(
                             seed, thrown.getMessage().lines().findFirst().orElseThrow()));
         } catch (ReflectiveOperationException impossible) {
