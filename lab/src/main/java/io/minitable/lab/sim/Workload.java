@@ -246,15 +246,21 @@ public final class Workload {
         }
     }
 
-    /** They are rivals for the same keys. */
+    /** They are rivals for the same keys, so they take turns, and each turn has the limit to itself. */
     private void requireCommits(List<Catalog.Table> tables, Duration limit) {
         List<CompletableFuture<Long>> commits = clients.stream()
                 .map(client -> client.writers().putAcross(tables))
                 .toList();
-        requireSoon(
-                "commits",
-                limit,
-                () -> clients.stream().allMatch(client -> client.writers().isIdle()));
+        for (int turn = 1; turn <= clients.size(); turn++) {
+            int ended = turn;
+            requireSoon(
+                    "commits",
+                    limit,
+                    () -> clients.stream()
+                                    .filter(client -> client.writers().isIdle())
+                                    .count()
+                            >= ended);
+        }
         for (CompletableFuture<Long> commit : commits) {
             if (commit.isCompletedExceptionally()) {
                 throw new AssertionError("a commit failed: " + commit.exceptionNow(), commit.exceptionNow());

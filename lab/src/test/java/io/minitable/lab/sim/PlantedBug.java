@@ -70,7 +70,7 @@ enum PlantedBug {
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
             504, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(37, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(1252, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
             495,
             Runs.DISASTERS,

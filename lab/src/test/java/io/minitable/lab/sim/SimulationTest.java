@@ -13,17 +13,11 @@ class SimulationTest {
     /** Two hundred of them have no disaster. */
     private static final int SEEDS = 266;
 
-    /** The README lists it: where syncs take up to a second, two rivals for the same keys can need longer than this together. */
-    private static final String KNOWN_ISSUE = "commits did not resume within PT50S";
-
     @Test
     void everySeedKeepsThePromisesAndTheRareBranchesAreReached() {
         Campaign campaign =
                 Campaign.run(0, SEEDS, Math.min(8, Runtime.getRuntime().availableProcessors()));
-        assertThat(campaign.failures().values())
-                .as("the failures of the seeds %s", campaign.failures().keySet())
-                .allSatisfy(failure -> assertThat(failure).hasMessageStartingWith(KNOWN_ISSUE))
-                .hasSizeLessThanOrEqualTo(SEEDS * 3 / 100);
+        assertThat(campaign.failures()).isEmpty();
         assertThat(List.of(
                         "minitable.replication.events snapshot_installed tablet",
                         "minitable.replication.events snapshot_installed control",
