@@ -133,6 +133,21 @@ class ReadsBesideCommitsTest {
     }
 
     @Test
+    void aTabletCanBeReadAtTheTimestampOfItsLastCommitHoweverLateThatWasDrained() {
+        Part part = hold(puts(0, 2, "new"));
+        cluster.world.runFor(A_WHILE);
+        commit(part, part.heldAt);
+
+        var held = cluster.world.await(pin(0, PinStep.newBuilder().setHold(Empty.getDefaultInstance())));
+
+        assertThat(held.getUnchangedSince()).isEqualTo(part.heldAt);
+        assertThat(cluster.world
+                        .await(pin(0, PinStep.newBuilder().setFixAt(part.heldAt)))
+                        .getAt())
+                .isEqualTo(part.heldAt);
+    }
+
+    @Test
     void aPinIsFixedOnEveryReplicaWithTheCommitsAtOrBelowItsTimestampAndNoOthers() {
         cluster.world.await(pin(0, PinStep.newBuilder().setHold(Empty.getDefaultInstance())));
         Part below = hold(puts(0, 1, "below"));

@@ -61,7 +61,7 @@ public final class Pin {
         this.id = id;
         this.base = base;
         this.at = base.at();
-        this.unchangedSince = base.unchangedSince();
+        this.unchangedSince = base.latestChange();
     }
 
     long id() {

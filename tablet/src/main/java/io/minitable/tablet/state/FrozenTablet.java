@@ -63,6 +63,11 @@ public final class FrozenTablet implements TabletView {
         return progress.getUnchangedSince();
     }
 
+    /** The lowest timestamp as of which its rows are these. */
+    public long latestChange() {
+        return progress.getUnchangedSince() - progress.getDrainLag();
+    }
+
     @Override
     public @Nullable StoredRow get(Key key) {
         return Rows.get(snapshot, record.getTableId(), key, key.hash());

@@ -70,6 +70,10 @@ public final class Tablet {
 
     private long lastWrite;
     private long unchangedSince;
+
+    /** No change has a later timestamp. It is below {@link #unchangedSince} if the last changes were a commit's, which is drained later. */
+    private long latestChange;
+
     private ClockEra era;
     private Consumer<List<Change>> watcher = _ -> {};
     private boolean isWatched;
@@ -108,6 +112,7 @@ public final class Tablet {
         this.appliedTerm = progress.getAppliedTerm();
         this.last = progress.getLast();
         this.unchangedSince = progress.getUnchangedSince();
+        this.latestChange = unchangedSince - progress.getDrainLag();
         this.era = progress.getEra();
         this.retries = retries;
         this.tail = tail;
@@ -226,6 +231,7 @@ public final class Tablet {
         List<Change> changes = writes.changes();
         if (unchangedSince == 0 || !changes.isEmpty()) {
             unchangedSince = writes.last();
+            latestChange = unchangedSince;
         }
         long next = Math.max(writes.last(), Overrun.fixedBy(command));
         if (command.hasCommits()) {
@@ -239,6 +245,7 @@ public final class Tablet {
                 // Their own timestamps may lie below earlier entries, so they would not tell this state from the last.
                 next = Math.max(next, last + 1);
                 unchangedSince = next;
+                latestChange = changes.stream().mapToLong(Change::timestamp).reduce(latestChange, Math::max);
             }
         }
         era = Overrun.eraAfter(era, command, last, next);
@@ -358,6 +365,7 @@ public final class Tablet {
         range = Messages.range(record.getKeys());
         last = Math.max(last, theirs.getLast());
         unchangedSince = Math.max(unchangedSince, theirs.getUnchangedSince());
+        latestChange = Math.max(latestChange, theirs.getUnchangedSince() - theirs.getDrainLag());
         lastWrite = right.wasWritten() ? Math.max(lastWrite, theirs.getUnchangedSince()) : lastWrite;
         era = right.era(era);
         TabletMemory memory = right.memory();
@@ -473,6 +481,7 @@ public final class Tablet {
                 TabletProgress.newBuilder()
                         .setLast(last)
                         .setUnchangedSince(unchangedSince)
+                        .setDrainLag(unchangedSince - latestChange)
                         .setEra(era)
                         .build(),
                 retries.copy(),
@@ -548,6 +557,7 @@ public final class Tablet {
                 .setAppliedTerm(index == 0 ? 0 : appliedTerm)
                 .setLast(last)
                 .setUnchangedSince(unchangedSince)
+                .setDrainLag(unchangedSince - latestChange)
                 .setRetryHorizon(retries.horizon())
                 .setOutcomeHorizon(outcomes.horizon())
                 .setEra(era)
