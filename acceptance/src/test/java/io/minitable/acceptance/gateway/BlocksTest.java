@@ -22,6 +22,10 @@ import org.junit.jupiter.api.TestInfo;
 class BlocksTest {
     private static final String UPSERT = "INSERT INTO %s VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
 
+    /** A patch that needs nothing of its row, until that is read. */
+    private static final String UPSERT_OF_M =
+            "INSERT INTO %s (id, m) VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET m = excluded.m";
+
     private Sql loader;
     private Sql other;
     private String table;
@@ -162,11 +166,26 @@ class BlocksTest {
                 .isEqualTo("1");
     }
 
+    /** PostgreSQL would have made the rival wait, so its write could not have been lost. */
+    @Test
+    void aRowThatIsSetOrDeletedByItsKeyIsACondition() throws Exception {
+        load("INSERT INTO %1$s SELECT 6000, n FROM %1$s WHERE id = 1");
+        load("DELETE FROM %s WHERE id = 1");
+        other.run(named("UPDATE %s SET n = n + 1 WHERE id = 1"));
+        loader.refuses("40001", "COMMIT");
+
+        load("UPDATE %s SET n = 0 WHERE id = 2");
+        other.run(named("UPDATE %s SET n = n + 1 WHERE id = 2"));
+        loader.refuses("40001", "COMMIT");
+
+        assertThat(rows()).isEqualTo("1|11 2|21");
+    }
+
     /** PostgreSQL would have locked the row at the update, and so kept what was read of it true. */
     @Test
     void whatABlockHasReadOfARowThatItHasWrittenIsACondition() throws Exception {
         other.run(named("ALTER TABLE %s ADD m integer DEFAULT 0"));
-        load("UPDATE %s SET m = 1 WHERE id = 1");
+        load(UPSERT_OF_M);
         other.run(named("UPDATE %s SET n = 11 WHERE id = 1"));
         assertThat(own("SELECT n, m FROM %s WHERE id = 1")).isEqualTo("11|1");
         other.run(named("UPDATE %s SET n = 12 WHERE id = 1"));
@@ -184,7 +203,7 @@ class BlocksTest {
         loader.refuses("40001", "COMMIT");
 
         other.run(named("ALTER TABLE %s ADD m integer DEFAULT 0"));
-        load("UPDATE %s SET m = 1 WHERE id = 1");
+        load(UPSERT_OF_M);
         assertThat(own("SELECT sum(n) FROM %s WHERE m = 1")).isEqualTo("10");
         other.run(named("UPDATE %s SET n = 12 WHERE id = 1"));
         loader.refuses("40001", "COMMIT");

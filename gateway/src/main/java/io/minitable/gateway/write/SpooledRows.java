@@ -48,6 +48,7 @@ final class SpooledRows implements HeldRows {
     private final HeldBlock block;
     private final Stored table;
     private final HeldLog log;
+    private final boolean isAtomic;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
 
     /** By their numbers, the statements that a rival could give another result. Any other write applies, or is a duplicate. */
@@ -59,6 +60,7 @@ final class SpooledRows implements HeldRows {
     private SpooledRows(StatementContext context, Stored table) {
         this.block = context.held();
         this.table = table;
+        this.isAtomic = context.session().transaction().commitsAtomically();
         this.log = new HeldLog(context.services().spools(), context.services().memory());
     }
 
@@ -120,9 +122,21 @@ final class SpooledRows implements HeldRows {
                 statement.revision.failsOnMiss() ? Effect.ADDED : Effect.APPLIED,
                 change,
                 net.map(earlier -> NetChanges.join(earlier, change, table.schema()))
-                        .orElse(change));
+                        .orElseGet(() -> firstNet(change, storedVersion)));
         statement.rows++;
         return true;
+    }
+
+    /**
+     * A block that sets or deletes a row would have locked it in PostgreSQL, and its other statements may rely on that. So the row must stay
+     * as it is, and not merely exist.
+     */
+    private Change firstNet(Change change, long storedVersion) {
+        boolean needsAnyRow =
+                Premise.of(change.write()) == Premise.ROW && change.write().ifCommitTimestamp() == 0;
+        return needsAnyRow && isAtomic && !block.isImplicit()
+                ? Change.of(change.write().ifUnchangedSince(storedVersion))
+                : change;
     }
 
     private void append(HeldStatement statement, Effect effect, Change change, Change net) {
