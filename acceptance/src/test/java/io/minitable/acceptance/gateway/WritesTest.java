@@ -17,6 +17,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -248,6 +250,46 @@ class WritesTest {
             }
         }
         assertThat(sql.rows("SELECT hits FROM w_counter")).isEqualTo("150");
+    }
+
+    /** The commits hand the row's lock from one to the next, so it never stays the same from a read to a write. */
+    @Test
+    void anIncrementGetsItsTurnAmongCommitsThatKeepChangingItsRow() throws Exception {
+        sql.run("CREATE TABLE w_turns (k integer PRIMARY KEY, n integer, m integer) WITH (tablet_splits = '{2}')");
+        TestCluster.shared().createSamples("w_turns", "100%");
+        sql.run("INSERT INTO w_turns SELECT k, 0, 0 FROM generate_series(1, 9) k");
+        sql.run("SET statement_timeout = " + TestCluster.PATIENCE.toMillis());
+        var started = new CountDownLatch(8);
+        var isOver = new AtomicBoolean();
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<Integer>> rivals = IntStream.rangeClosed(2, 9)
+                    .mapToObj(key -> threads.submit(() -> {
+                        int commits = 0;
+                        try (Sql rival = Sql.connect(key % 2)) {
+                            for (; !isOver.get(); commits++) {
+                                rival.run("UPDATE w_turns SET m = m + 1 WHERE k IN (1, " + key + ")");
+                                started.countDown();
+                            }
+                        }
+                        return commits;
+                    }))
+                    .toList();
+            try {
+                assertThat(started.await(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                        .isTrue();
+                for (int n = 1; n <= 5; n++) {
+                    assertThat(sql.rows("UPDATE w_turns SET n = n + 1 WHERE k = 1 RETURNING n, _commit_ts > 0"))
+                            .isEqualTo(n + "|t");
+                }
+            } finally {
+                isOver.set(true);
+            }
+            int commits = 0;
+            for (Future<Integer> rival : rivals) {
+                commits += rival.get();
+            }
+            assertThat(sql.rows("SELECT n, m FROM w_turns WHERE k = 1")).isEqualTo("5|" + commits);
+        }
     }
 
     @Test

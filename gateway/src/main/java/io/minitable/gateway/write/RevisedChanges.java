@@ -29,6 +29,17 @@ final class RevisedChanges implements AutoCloseable {
         log.append(new HeldLog.Entry(0, HeldLog.Effect.APPLIED, change, change));
     }
 
+    /** The same revision, which also notes here what it makes of each change. */
+    Sender.Revision noting(Sender.Revision revision) {
+        return (missed, sink) -> {
+            missed.forEach(change -> drop(change.key()));
+            revision.revise(missed, change -> {
+                replace(change);
+                sink.accept(change);
+            });
+        };
+    }
+
     /** What stands for these changes now, in their order. A check stands for a row that the statement had left alone at first. */
     List<Change> applyTo(List<Change> originals) {
         List<Change> current = new ArrayList<>(originals.size());

@@ -24,16 +24,23 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies changes row by row, and keeps exact account of what was written. They go to the tablets, where each takes effect by itself, or to
  * the rows that a transaction holds.
+ *
+ * <p>A change that misses is made anew from its row. That could go on for ever beside commits that hand the row's lock from one to the next.
+ * So a last change that has kept missing is committed as they are: it waits in line for the lock, and then cannot miss.
  */
 final class Sender {
     static final int BATCHES_IN_FLIGHT = 3;
     private static final int MAX_ROUNDS = 1000;
     private static final int MAX_SORTED_BYTES = 8 << 20;
     private static final long MAX_PAUSE_NANOS = 20_000_000;
+
+    /** Plain writes that race for a row settle that sooner, and more cheaply than by locks. */
+    private static final long RACING_NANOS = 100_000_000;
 
     /** Decides about the changes whose conditions did not hold. */
     interface Revision {
@@ -62,6 +69,10 @@ final class Sender {
     private final Consumer<Change> onWritten;
     private final Deque<Flight> flights = new ArrayDeque<>();
     private long written;
+    private boolean mayLock;
+
+    /** The last change, if it has given up racing. */
+    private @Nullable Change outraced;
 
     private Sender(
             StatementContext context,
@@ -82,8 +93,27 @@ final class Sender {
                     context.send(table, batch.stream().map(Change::write).toList(), table::writeAll);
             return () -> Outcomes.await(context, batch, results);
         };
+        var sender = new Sender(context, launcher, revision, onWritten);
+        sender.mayLock = context.session().transaction().commitsAtomically();
         try (SendPermit permit = SendPermit.await(context, table.id(), changes)) {
-            return new Sender(context, launcher, revision, onWritten).sendAll(changes, permit::noteBatch);
+            sender.sendAll(changes, permit::noteBatch);
+        }
+        if (sender.outraced != null) {
+            sender.commit(table, sender.outraced);
+        }
+        return sender.written;
+    }
+
+    private void commit(Table table, Change change) {
+        try (Spool only = Spool.of(context);
+                RevisedChanges revised = new RevisedChanges(context)) {
+            only.add(change);
+            var part = new AtomicCommit.Part(table, () -> revised.applyTo(only.reader()), revised.noting(revision));
+            long timestamp = AtomicCommit.neverOvertaken(() -> AtomicCommit.run(context, List.of(part), null));
+            for (Change made : revised.applyTo(List.of(change))) {
+                written++;
+                onWritten.accept(made.committedAt(timestamp));
+            }
         }
     }
 
@@ -93,11 +123,11 @@ final class Sender {
                 batch -> Suppliers.ofInstance(rows.add(context, statement, batch));
         try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
             context.cancellation().obtain(claim, changes.heapBytes(BATCHES_IN_FLIGHT));
-            long _ = new Sender(context, launcher, statement.revision, _ -> {}).sendAll(changes, () -> {});
+            new Sender(context, launcher, statement.revision, _ -> {}).sendAll(changes, () -> {});
         }
     }
 
-    private long sendAll(Batches changes, Runnable afterBatch) {
+    private void sendAll(Batches changes, Runnable afterBatch) {
         try {
             for (List<Change> batch = changes.takeBatch(); !batch.isEmpty(); batch = changes.takeBatch()) {
                 flights.add(launch(batch));
@@ -110,7 +140,6 @@ final class Sender {
                 settle(flights.remove());
                 afterBatch.run();
             }
-            return written;
         } catch (RuntimeException failure) {
             // An error may say that nothing was written only once every outcome is known.
             if (!MinitableException.from(failure).is(SqlState.OUTCOME_UNKNOWN)) {
@@ -127,6 +156,8 @@ final class Sender {
 
     /** Reports the written changes in the order in which they were given, even those that had to be tried again. */
     private void settle(Flight first) {
+        long start = System.nanoTime();
+        boolean isLastChange = first.changes().size() == 1 && flights.isEmpty();
         List<Change> done = new ArrayList<>();
         List<Change> missed = finish(first, done);
         boolean isRevised = false;
@@ -135,6 +166,10 @@ final class Sender {
             try (Spool revised = Spool.of(context)) {
                 revision.revise(missed, revised::add);
                 context.services().meters().rowsRetried().increment((double) revised.count());
+                if (mayLock && isLastChange && !revised.isEmpty() && System.nanoTime() - start > RACING_NANOS) {
+                    outraced = revised.takeBatch().getFirst();
+                    return;
+                }
                 isRevised |= !revised.isEmpty();
                 missed = new ArrayList<>();
                 for (List<Change> batch = revised.takeBatch(); !batch.isEmpty(); batch = revised.takeBatch()) {
