@@ -60,9 +60,25 @@ Each row has a `COPY` and an `UPDATE` of all the rows, in milliseconds, from the
 | sending ahead alone | 782 to 849 | 883 to 990 | 5,528 to 6,064 | 5,258 to 6,412 |
 | and two turns of 1,024 keys, and folding ahead | 146, 132 | 200, 194 | 1,680, 1,395 | 7,529, 7,047 |
 | the same with one turn | 125, 97 | 179, 273 | 501, 691 | 7,852, 7,719 |
+| two turns, and folding by a cursor instead of gets | 118, **261** | 145, 454 | 628, 394 | 7,276, 7,385 |
 
-The turns and the folding came together, and with a change that decodes a drain's rows off the loop. The folding does not touch the age, and the turns do not shorten a drain, so the columns tell them apart.
+The turns and the folding came together, and with a change that decodes a drain's rows off the loop. They were not timed singly, but only the turns can have lowered the age, and only the folding the wait of a sum.
+The target for the p99 is 250, which one of the last six commits missed.
 One turn is no clear gain, and would leave a lone tablet's loop idle between entries, so it stays at two. The drain takes about a fifth longer than without turns.
 
+**Sending ahead by itself** about halves the age. This is one run each of 400,000 rows with a 10% sample, with all else as in the last row above. The same comparison at 1% was lost to a cluster that did not start.
+
+| | age, p99 | age, worst |
+| --- | --- | --- |
+| without | 256, 213 | 428, 392 |
+| with | 136, 112 | 197, 223 |
+
 **Small commits** cost the age little from the start: its p99 was 47 and 33 ms beside 100 a second, against 34 and 28 beside none, in two rounds of 8 s. But the bounded sum took 63 and 78 ms at the median, against 33 and 36.
-A part without sampled rows is held just above the last tick, so a reply often ended just below the watermark, and the gateway asked again 50 ms later. The tablet now waits for such parts itself.
+A part without sampled rows is held just above the last tick, so a reply often ended just below the watermark, and the gateway asked again 50 ms later. The tablet now waits for such parts itself. In one round of 7 s the sum then took 50 ms against 29, and its p99 fell from 197 and 296 to 85.
+In that round the age's p99 was 25 beside no commits, 27 beside commits of any rows, and 29 when all their rows were sampled.
+
+## Still open
+
+- A bounded sum pays about 20 ms beside small commits, and once about half a second for a large one. Most parts could not change a tail whatever their outcome, but that is not tested for.
+- Exact reads wait about 7 s for a million rows. Only an overlay, or a cheaper drain, would shorten that.
+- A sample server keeps 64 MB ahead. A commit with more sampled changes for it holds the watermark until they are drained and sent. How long was not measured.
