@@ -1,6 +1,6 @@
 # The promises and tests that are weaker than 0.5.0's
 
-An independent reviewer (a model), who wrote none of the changes, compared the manual, the tests and the simulator's judges with those of 8a8bca51, mostly by reading.
+An independent reviewer (a model), who wrote none of the changes, compared the manual, the tests and the simulator's judges with those of 8a8bca51, mostly by reading, up to dc995c93.
 The same reviewer wrote the restored tests and the one fix below, and nobody else has checked those.
 
 ## Promises
@@ -11,7 +11,7 @@ The same reviewer wrote the restored tests and the one fix below, and nobody els
 | A load needs only room in the gateway's spool. | Its keys must fit `tablet.lock_bytes` too, and the tablets' disks must hold its rows twice. [Most loads outside a block](#a-load-that-05-took-was-refused) then go row by row. |
 | A Java client of the last release works throughout. | It works, but can starve at a key that commits keep locking. Beside three sessions that updated one of its keys, a client of 0.5 finished one round of 40 writes while they made 221 commits. None was lost or reordered. |
 | Every `buffered` block runs during an upgrade. | One that deletes, or changes several tables, gives `0A000` until `finish_upgrade`. |
-| A `buffered` commit computes again from a row that a rival changes after its checks. | It gives `40001`, with nothing written. |
+| A `buffered` commit computes again from a row that a rival changes after its checks. Its `UPDATE` to constants or `DELETE` by key needs only that the row exists. | Each gives `40001` if a rival has changed the row, with nothing written. |
 | A statement of over 4,096 rows tries its tablets first, and writes nothing if one is down. | Only if it is atomic. Before `finish_upgrade`, and under `minitable.atomic = off`, it leaves a part, with `40003`. |
 | A force loses writes only of its own tablet, and its notice says from when. | It can also take a commit's rows on sound tablets, if it [takes the outcome](lost-homes.md). Those are listed, but not in the notice. |
 | Only writes wait for controllers that fail during an erasure. | If they fail just as they decide a commit with DDL, reads of its tables wait too. |
@@ -35,7 +35,8 @@ The same reviewer wrote the restored tests and the one fix below, and nobody els
 | The `@KnownBug`s of `UnfinishedUpgradeTest`, `ReloadedSamplesTest` and `BiasTest` | Deleted, or in `BiasTest` eased to "not far off", while all three still fail. **Restored,** with their rows in the README. The reload's bug remains only row by row. |
 | The other tests of estimates | Where a notice became a refusal, its test demands the refusal. Queries that are now NULL by themselves are checked beside their bounds, against the same values. |
 | The simulator's judges | One is eased, with its promise: after a force, `Rescuer` excuses a part on a sound tablet that is listed as in doubt. Such a listing without a disaster still fails the run. They now also check snapshots, whole commits and conserved sums. |
-| `PlantedBugTest` | It searches 600 seeds in place of 200, and now demands that the seed pass without the bug. The older bugs are planted in runs without commits, so nothing shows that a run with commits would catch them. |
+| `PlantedBugTest` | It searches 600 seeds in place of 200, and now demands that the seed pass without the bug. The older bugs are planted in runs without commits, so nothing shows that a run with commits would catch them. Two new ones that few seeds catch are left to scripted tests. |
+| The ordeals' demand that commits go on | New. Two rivals at first shared one limit, which about one seed in a hundred missed with slow syncs. Each now has it to itself, which is fair, since they must take turns. The limit for single writes is unchanged. |
 
 ## A load that 0.5 took was refused
 
