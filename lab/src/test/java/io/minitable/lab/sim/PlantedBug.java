@@ -61,10 +61,10 @@ enum PlantedBug {
     A_SAMPLE_TAKING_A_SECOND_HISTORY(779, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
             1875, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
-    EVERY_LEADER_ON_ONE_BRANCH(731, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
+    EVERY_LEADER_ON_ONE_BRANCH(7503, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(209, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            265,
+            626,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
@@ -78,7 +78,7 @@ enum PlantedBug {
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            439,
+            3751,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
