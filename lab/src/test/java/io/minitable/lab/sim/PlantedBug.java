@@ -90,7 +90,7 @@ enum PlantedBug {
             "LOG.error(",
             "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
     A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
-            519,
+            6003,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "if (hasLeader && !(",
