@@ -59,6 +59,7 @@ specification that it was built to. None of them is in this repository.
 - [One path for a write, built on the atomic commit](one-path-for-a-write.md)
 - [Reading a transaction's own writes](reading-own-writes.md)
 - [Checking atomic commits from outside](checking-commits.md)
+- [What atomic commits cost](cost-of-atomic-commits.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
 - [Checks between a write and its last copy](checking-stored-bytes.md)
