@@ -41,7 +41,7 @@ The last batches take 107 to 139 ms. One in `by_key` takes 35 to 50, and nearly 
 The gap to it is probably the further log entries of a hundred parts with ten rows each.
 
 **`COPY`** reaches 0.42 to 0.79 of PostgreSQL's rate, against 0.5. The old code reached 0.50 to 0.75 when warm. The tablet servers keep only 4.1 to 4.7 cores busy in either, so the machine is not the limit.
-Rows that are drained after the reply would count in neither the time nor the CPU.
+A commit answers before its drain, which counts in neither the time nor the CPU. So this flatters the new code: loads back to back would be slower.
 
 **`import`** is 14% slower at the median, with 18% more CPU on the tablets, though its best run is the best of all six. The slow runs are those with the busiest host. The cause is not known.
 
