@@ -7,7 +7,7 @@ Atomic commits had a [model](atomic-commits.md) without Raft, DDL or forces, and
 succeeded, or that a check could fail.
 
 Counting came first, and found that **nine snapshots in ten failed** (5,772 of 6,425). They scanned a follower at once, before it had the pin.
-With four tries, three in four succeed. No seed sent a part ahead either, since that needs 64 kB and a table has 64 small rows. So the size of a drain
+With four tries, seven in ten succeed. No seed sent a part ahead either, since that needs 64 kB and a table has 64 small rows. So the size of a drain
 became a setting, from which the two other sizes follow.
 
 ## Decisions
@@ -25,7 +25,8 @@ The same row lets a rival truncate the reserves at any time. A table that is lat
 
 **Faults are aimed at steps.** A hold lasts 40 ms. So the seed keeps one kind of step back, waits for its first request, and strikes its sender, its receiver or its tablet.
 
-**Old planted bugs run without commits.** Their seeds then outlast changes to commits. The five new ones that need seeds are only there to show that the random checks can fail.
+**Old planted bugs run without commits.** Their seeds then outlast changes to commits. Three new ones need seeds, and show that the random checks can fail: with a timestamp below
+some hold, the first seed's accounts do not add up. Two more, sums that are not compared and a fix that does not wait, outlasted a few minutes of seeds and were left to their scripted tests.
 Each rule's own bug names a scripted test, which no change of timing moves.
 
 ## What the planted bugs found
@@ -46,30 +47,55 @@ No seed found a partial commit or a broken sum that no report covered.
 | Commits took 8 s each, long after the faults had ended. | The client's lead faded by an eighth a commit, and each commit waited for it. | It is at most 16 times the last decision's time. |
 | Two rivals did not end within 50 s while syncs took up to a second. | Doubling from 40 ms took five attempts of about 7 s. | See below. |
 
+### Open: a loss is listed though none happened
+
+Seed 2,000,059 on `9e608b4a` forces four tablets, and half a minute later damages three disks, which loses nothing. Two parts that are then aborted in doubt are listed in
+`minitable.lost_writes`, and five seconds later four more, from before the damage. No check of a key failed. The cause was not confirmed. By reading, `DroppedParts.wasForced` takes a coordinator's old
+routes for a force since the hold, and `mayHaveDecision` then takes each false listing for a sign of further losses. It has no scripted test.
+
 ### The lead on slow disks
 
 Two rivals commit eight rows over eight tablets, and every sync takes up to 950 ms. These are virtual seconds until both have ended, over 24 seeds.
 
 | each on top of the last | median | worst | seeds that missed the 50 s |
 | --- | --- | --- | --- |
-| Doubling | 52 | 68 | 4 of 265 |
+| Doubling | 52 | 68 | at least 4 of 265 |
 | Three times the quicker of two misses. Late holds count. No second try in one round. | 41 | 46 | 1 of 429 |
 | The first miss counts too, for as long as its stages took. | 34 | 36 | 3 of 192 |
-| Twice, not three times. **A leader whose log is slow lengthens the lead itself.** | 18 | 22 | SLOWSEEDS |
+| Twice, not three times. **A leader whose log is slow lengthens the lead itself.** | 18 | 22 | 2 of 276 |
 
 The third step looked better here and was worse in the seeds. It overshot to the limit of 10 s, for which the rival then waited too. The mistake was to learn from failures,
 which cost the most just when they are needed. The leader knew all along how slow its log was.
 
+**The limit was then eased.** In the two seeds that were left, one round of the log took 4 to 5 s, and a stage up to 15 s. Two commits that take turns need ten rounds even if nothing misses,
+while the 50 s had been chosen for single writes. So each rival now has the limit to itself. A commit over many tablets can still take 30 s on such disks.
+
 ## Where the simulator was wrong
 
-- **Outcomes were left in the catalog** (7 of about 400 seeds, all with disasters; one was examined). They had a part in a forgotten table that could not be recovered, and
+- **Outcomes were left in the catalog** (7 of 414 seeds, all with disasters; one was examined). They had a part in a forgotten table that could not be recovered, and
   are rightly kept until it is discarded. The operator now discards it.
-- **A write on a sound tablet was lost after a force** (1 of 41 seeds that were made to force a home which was behind). It was a part dropped in doubt, and
+- **A write on a sound tablet was lost after a force** (1 of 44 seeds that were made to force a home which was behind). It was a part dropped in doubt, and
   `minitable.lost_writes` listed it, as the manual says. The checks had taken only the notice for a force's report.
 
 ## Runs
 
-RUNS
+Each change shifts what a seed does, so the general runs began at seed 0. Some were stopped early.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| The first with a bank | 266 | 1 spun, 4 slow rivals, 1 outcome left |
+| `aeccfbd8`, disasters only | 149 | 1 late `lost_after`, 6 outcomes left |
+| `236411a5` | 431 | 5 slow commits |
+| `8f55042e`, before a rebase | 429 | 1 slow rivals |
+| `a981a143` | 192 | 3 slow rivals |
+| `a981a143`, forces only | 44 | 1 part in doubt |
+| `4af351fe`, before a rebase | 276 | 2 slow rivals |
+| `53af7a18` | 260 | 0 |
+| `9e608b4a`, in `SimulationTest` | 266 | 0 |
+| `9e608b4a`, from seed 2,000,000 | 123 | 1 false alarm, which is open |
+
+The 260 seeds on `53af7a18` had 58,044 commits that succeeded, 195 of them reloads and 926 under a stopped clock, and 54 splits under a hold.
+They checked 88,716 sums that balanced, and 1,080 that a report excused. A history is checked again before each disaster, so some sums count twice.
 
 A seed with commits took about 5 CPU seconds on a crowded machine, and its profile is flat. The goal of 10,000 seeds was not reached, and a fault of one seed in
 a few thousand would probably have been missed.
