@@ -86,8 +86,24 @@ The `COPY` took 10.3, 10.7 and 10.8 s, and the `UPDATE` 13.4, 14.8 and 14.8. The
 **A sum with bounds misses the target of 10 ms more age.** Beside small commits it takes about 30 ms longer, and its age p99 rises by 10 to 30.
 Its bounds come from the tablets, which [wait for their held parts](commits-and-the-frontier.md#still-open). A part that cannot change a tail need not be waited for, so the floor is the calm figure.
 
+## Dashboards
+
+`SIZE=small SAMPLE_CORES=4 STAGES='first verify' CORPUS=bench/seventh-corpus bench/dashboards --rows 500000 --seed 4711`, at 4b9d1581.
+Unlike the rest this is one run each, side by side on 16 cores each. It is the cold first minute of a small sample, with 25 writes a second, so it could show only a gross loss.
+
+| | old | new |
+| --- | --- | --- |
+| answers checked against PostgreSQL; wrong | 33; 0 | 33; 0 |
+| missed panels | 0 | 0 |
+| age p50; p99 at 1%, ms | 41; 303 | 41; 319 |
+| dashboard p50; p99, ms | 53; 3,195 | 52; 3,064 |
+| cores of tablets; samples; gateways | 0.50; 0.85; 1.50 | 0.52; 0.84; 1.53 |
+| refused as biased | 13.7% | 15.0% |
+
+The further refusals match the stricter rule for distinct counts and totals across sites, which refused 72 panels where the old one refused 33.
+
 ## Not measured
 
-- `bench/dashboards`, old against new. Nothing here shows that a full load of panels is unharmed.
+- Warm dashboards at a real size.
 - Batches on warm JVMs, or from several clients.
-- Changes after the two commits named.
+- Changes after the commits named.
