@@ -228,7 +228,7 @@ The row with `sqrt` was measured without kept plans, which took about a quarter 
 
 A read by key asks a majority of the replicas, where PostgreSQL asks one server. An exact query reads each row from RocksDB through JNI, on up
 to 8 threads a tablet, and spends about 2 ms in DuckDB however few the rows. A batch takes a commit for each
-[change of tablet](../docs/writes.md#batches), unless the session asks otherwise.
+[change of tablet](../docs/writes.md#query-strings-pipelines-and-batches), unless the session asks otherwise.
 A small `import` is mostly the start of a JVM, so use `\copy` for those in a loop.
 
 ## When one node fails

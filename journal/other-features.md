@@ -39,7 +39,7 @@ path changed in between too, so the Java client's load is given as a control.
 
 ## The second pass
 
-A driver's batch is in [sql-writes.md](sql-writes.md#row-by-row). For the rest, these are milliseconds before (commit 559dd4e) and
+A driver's batch is in [sql-writes.md](sql-writes.md#batches). For the rest, these are milliseconds before (commit 559dd4e) and
 after, in three alternating runs of `bench/features --calls 250 --warm-up-rounds 1` on four cores of a machine with a load average of 30
 to 50. The tablets' write path changed in between too.
 

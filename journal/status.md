@@ -1,6 +1,20 @@
 # Status
 
-Each target, its latest figure, and the commit that it was measured on. † marks the second release, 50f0e81a, and ‡ the third, 363c5914: those have not been measured again. All timings predate the fixes since 0.4.0.
+Each target, its latest figure, and the commit that it was measured on. † marks the second release, 50f0e81a, and ‡ the third, 363c5914: those have not been measured again. Apart from those under "Commits", all timings predate 0.5.0, and no speed work has been done since.
+
+## Commits
+
+[Three runs each](cost-of-atomic-commits.md), with the answers checked: batches and loads on af0475b8, and the rest on 22a24f17. No profile was taken of the misses.
+
+| what | target | latest | met |
+| --- | --- | --- | --- |
+| single writes: a CPU-second; p99 | as 0.5.0's 2,700 to 3,590; 16 to 24 ms | 3,020 to 3,420; 17 to 19 ms | yes |
+| age p99 beside 100 commits a second | within 10 ms of the calm one | 32 to 37 ms, against 26 to 29. For a sum with bounds, 90 to 117 against 80 to 87 | not with bounds |
+| age p99 beside a commit of a million rows | 250 ms | 101 to 185 ms. [One earlier run](commits-and-the-frontier.md) of six had 261 | yes |
+| a small commit without a sampled row; with one | 20; 70 ms | p50 14 to 16 and p99 25 to 28 ms; p50 48 and p99 50 to 55 ms | the first only at the median |
+| `COPY`, against PostgreSQL | 0.5 | 0.42 to 0.79, without the drain | not in every run |
+| batches of 1,000 scattered rows, against PostgreSQL | 0.15 | 0.14 to 0.29 if they replace rows, and 0.10 if they add to a counter | no |
+| `by_key`; `import` | 0.5.0's 24,000 to 25,000; 46,000 to 50,000 rows a second | 20,000 to 29,000; 41,000 to 50,000 | `import`'s median is 14% lower |
 
 ## Reads
 
@@ -57,45 +71,46 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 | --- | --- | --- |
 | 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed, and worse than before.** [One run](twenty-shards.md) with G1, answers unchecked: 5 of 3,000 missed, and an age p99 of 5 to 10 s. With ZGC, on other machines, 22c18646 had no miss and 680 ms. The collector is the likely cause, and the first thing to test |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
-| intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
-| useful answers; far off | two thirds; a tenth | **missed:** 27 of [100 questions](a-hundred-questions.md) are useful on a million pages, where the rule of 0.4.0 gave 54. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
+| intervals | hold 93% of the time | 96.5% in the gate (ecea034e), and [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
+| useful answers; far off, under `auto` | 35; 1 | **29.2; 0.3** of 100 questions on a million pages, over six draws (ecea034e). 0.5.0 has 29.3; 1.3. `best` is not built |
 | dashboards at `auto` | those for reads | **missed.** [59% refused, 145 misses and a dashboard p99 of 65 s](automatic-rate.md), in one run of the fifth set on 10 million rows (ebc373cb). Joins' look-ups wait for the source, which has no test |
 
 ## Open
 
-The [README](../README.md#known-issues) lists the open bugs. Each independent tester (a model) of the latest code found new ones, so there are surely more, above all in a buffered commit that stops halfway. These have no `@KnownBug` test:
+The [README](../README.md#known-issues) lists the open bugs, and [a review](promises-and-tests-since-0.5.md) the promises and tests that are weaker than 0.5.0's.
 
-- In a buffered commit: rows that are lost ahead of their copies, a total after `SELECT` and `DELETE`, and a checkpoint in its rows' own table.
-- Under `auto`: a `NaN` in a divisor or exponent, a top list by a running total, and most needless refusals.
-- A collated view's whole row, a saved catalog name, a `ROLLUP` with one key in two spellings, and [four small differences](bugs/spelling-of-keys-and-saved-collations.md#other-leads).
-- Most gaps before `finish_upgrade`, and those of 0.4's views and Java clients.
-- A schedule's backups that restored controllers have forgotten, a large statement's trials that miss a recent split, the two waits for the controllers, an alteration after a rolled-back write, and `salvage`'s repeated rows.
+**Losses and wrong answers.**
 
-No fix was tried for the second and third groups, nor for the forgotten backups.
+- A reload that goes row by row, as before `finish_upgrade`, can give its rows a `_commit_ts` below watermarks that lacked them.
+- At a fixed rate, 14% of biased picks among near ties are answered, and 2.1% of the distinct counts that are shown bare at 1% are off twofold.
+- Limits of the design, each with its argument: [restored former servers](bugs/former-servers-serve-an-idle-client.md) and a client that missed the moves, [clocks that all stand still](bugs/clocks-that-all-stand-still.md), and a [commit's lost home](lost-homes.md) that no node notices.
 
-**Worse than 0.4.0:** a checkpoint can land before its block's deletes, and a few copies after their sources' new rows, [where a write may be a copy](bugs/checkpoint-overtook-its-block.md). A reload's rows show earlier timestamps until it ends.
-Reloads, blocks that move rows one by one, and repeats under `auto` take [2.5 to 3.3 times as long](cost-of-the-fixes.md#after-the-fourth-release). [A review](promises-and-tests-since-0.4.md) lists the weaker promises and tests.
-Since that review, the manual has also come to ask for a checkpoint's own table, and to admit that a death and a restart block a tablet while the controllers are down. Neither was shown to have no fix.
+**Commits.**
 
-**Right answers that are now refused:** under `auto`, [counts by a stored array's elements](bugs/unsampled-row-repeats-an-element.md), a limit by key that cuts, `max(day) OVER ()` even with a floor, and sums of a logarithm of a column with a `NaN` anywhere. Those read the source if they can. A subquery that `ROLLUP` spells differently, and `CREATE TABLE AS` with `COLLATE`, are refused. At a fixed rate, of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `import` asks about more valid files.
+- After a force, an aborted commit can be listed as a loss. By reading, `DroppedParts.wasForced` and `mayHaveDecision` are the suspects.
+- A commit's keys must fit `tablet.lock_bytes`, which is less than the spool holds. A larger block is refused, and a larger lone statement goes row by row. Locks on disk would mend that.
+- Exact reads wait for a large commit's drain, about 7 s for a million rows. So do reads of a table that was just reloaded. More than 64 MB of sampled changes for one sample server hold the watermark, for a time that was not measured.
+- A single write costs its tablet 12 µs beside 256 parts and 99 µs beside 2,048, against 2 µs with none. A constant's write only polls for a locked key, and took up to 14 s beside rivals. A Java client of 0.5 can starve there.
+- `merge_tablet` waits for as long as large loads follow each other. A query string still commits early at DDL and at `UPDATE … RETURNING`.
+- Not traced: one `40001` of a `REPEATABLE READ` block without a fault, nine `26000`s of psycopg's batches after timeouts, and NULL bounds beside small commits during a warm-up.
+- No independent tester has tried commits with old or empty disks, forces, or outages longer than the deadline on real processes. The simulator has. Nobody else has checked 4c3a15ef, a24bfe0a, 52330c41 or b20dd958.
+- Many of the new tests were not seen to fail without their code. Planted bugs cover the protocol's rules.
 
-**Limits in the manual that stand in for a fix,** and so are open: fences without controllers, restored former servers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, a death and a restart without controllers, and a checkpoint's own table.
-For paused clocks, a falling watermark and the exceptions of `read_at` and `'mark'`, the review found no proof that a fix is impossible, or did not look for one.
+**Not begun:** the benchmarks of twenty shards and of 1,000 servers on one machine, judging by cell, `best`, and tails that outlive leaders and merges (a sum under `auto` still waits after one). The trap limits of `tablet.options` still cost a tenth of a write's CPU.
+
+**Known issues without a `@KnownBug` test:** most needless refusals under `auto`, a swept `DELETE` that stops halfway, a schedule's forgotten backups, the waits for the controllers other than a fence's, a starved client of 0.5, a needless listed loss, an alteration after a rolled-back write, and `salvage`'s repeated rows.
+
+**Limits in the manual that stand in for a fix:** fences without controllers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, and a death and a restart without controllers.
 
 **Leads, by reading:** a recall does not carry over `columns_added_version`, which `RivalColumns` and `ColumnPlaces` read. A large reader that lets go of its pins may starve. A correlated `IN` of several columns looks quadratic.
-A backup's check of silent servers' disks needs `finish_upgrade`.
-
-**No independent tester (a model) has tried** 24b6f5b8 and its parent, c7a45753, 113d1c36, 321117d8, 6a275f6d, 9427d61d, a07f3af3, 626d4fd2, fada5e1f, 240ab48b, 1b3f475a, 6a0232ec, 5e440a57 or abc0e330, nor columns' marks beside nodes of 0.4. The gate of 113d1c36 has no test.
-Nobody else has checked the changed cases of `HalfwayCommitsTest`, or the last changes to `LocalTables` and `ForgottenRestoreTest`. The review covers `SpoolsTest`, `PlantedBug`, `BackupRunsTest`, `FearedFailuresTest`, `BiasTest`, `Analyst` and `EndlessSourcesTest` only by a general verdict.
-The new tests of these were not seen to fail without their fixes: 6a823edc, 743ce882, de2104eb, 861b2b44, fccbbd31, 3470aace, 1fcc2e9d, fada5e1f and d52233ea, and most of those of 3ec4cb08, 856e6362 and 31ca0ec0. It is not known for 96db3320, 6a0232ec, 4b5a2a4a and abc0e330.
+Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 can have its version raised. A constant that only DuckDB computes narrows no keys inside `OR`. Many aggregates with `FILTER` still cost their square on the source.
 
 **Checks.**
 
-- `.ci/run` passed on c7a45753. On 113d1c36 [one test failed](bugs/query-filled-its-own-server.md). It passed once on 24b6f5b8, the final code, with 7,317 tests and none skipped.
-- On 113d1c36, the demo, the README's example and the release archive worked from a fresh clone. A checked `workload` passed through three kills and a pause, and PostgreSQL confirmed 22 of 22 answers of `seventh-corpus` on 200,000 rows.
-- The simulator passed 5,000 of 5,000 new seeds on 5e3664ae, and 300 of 300 on 2c7a1626. Of the 10,000 that are wanted, the rest were not run, nor any on the final code beyond those of CI. The seeded tests were not run on new seeds there.
-- Of 197 scripts of earlier bugs, 178 passed: 112 on 24b6f5b8, and 66 on 113d1c36 or a61e6c1d. 17 were not run. The roll from 0.4.0, back and forward again passed on 24b6f5b8, with 6,693 writes. Tails' rows of infinite size add no field, and have no gate. Two stop in their set-up: `tour-of-forgotten-history` was given no argument, and the force of `known-a1-b2-old-replicas-answer-after-a-force` is refused.
-  Three of the 178 also failed once on a crowded machine: one in its set-up, one at a time limit, and `old-restore-job-drops-the-live-table` in a read whose result was not logged. Its next read had every row.
+- The simulator ran 2,628 seeds with commits, where 10,000 are wanted, and many repeat a number on another commit. Of [389 on the final code](simulating-commits.md), one failed: seed 2000059 lists a loss that never was, after a force. It has no fix and no test yet.
+- [An independent tester](checking-commits.md) (a model) found no partial commit in 58 faults, 5,806 transfers and 378 loads and reloads, the last of them on a24bfe0a.
+- On a24bfe0a the roll from 0.5.0, back and forward again passed with 5,283 writes, and the demo ran. Dashboards ran for a cold minute on 500,000 rows, with no miss and 33 of 33 answers right, but not beside a stream of commits. Their refusals rose from 13.7% to 15.0%.
+- The scripts of earlier releases' bugs have not been run again.
 
 Dashboards:
 
@@ -106,7 +121,7 @@ Dashboards:
 - Once, after a restart, the 1% sample was not ready and 120 panels were missed. That was not investigated.
 - A dead server's shards are cold on their other replicas. Thin groups are now refused from picked rows, with a chance under 1e-11 of refusing wrongly.
 - A sample server's caches are bounded by their settings, but are outside the memory account. So are the keys of a join's look-ups.
-- `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies. `sql.estimate` has about 14,000 lines.
+- `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies.
 - Four unseen sets of panels have been run. None met every target on its first run.
 
 Estimates:
@@ -121,7 +136,6 @@ The cluster:
 
 - At 1,008 servers writes took seconds, which was not traced. The first return of a zone still has code compiled again.
 - At 1,000 simulated servers the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
-- A tablet that refuses writes for 30 s can leave a statement half written.
 - 5,698 of 5,700 new seeds passed at c338605c, where 20,000 are wanted. In two, [writes took over 5 s to resume](bugs/slow-way-round-a-cut-from-all-servers.md), which has been mended since. 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
 
 [Upgrades](rolling-upgrades.md), [backups](backups-as-jobs.md) and [settings](live-settings.md):
@@ -130,6 +144,6 @@ The cluster:
 - Backups have not run above 2 million rows. In one run a full one took 1.8 s where it took 1.3, and a restore 14 to 15 s where it took 13.
 - Several changes of admission and priority have no test, and the tests of upgrades were not seen to fail without their code.
 
-Loaders: a buffered block takes no `ALTER TABLE` but a lone `ADD COLUMN`. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
+Loaders: a block takes no `ALTER TABLE` but a lone `ADD COLUMN`. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
 An independent tester (a model) followed the procedures for zones, forces, disks and certificates on 17e5ce17. Still missing from them are the new `--join` after a force of the controllers onto new addresses, and that `salvage` prints a shard's row once for each kind of sample.
