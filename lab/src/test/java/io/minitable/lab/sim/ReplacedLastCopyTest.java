@@ -3,11 +3,13 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
+import io.minitable.protocol.Branch;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.history.Lineages;
 import io.minitable.tablet.api.LocalTablet;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,10 +67,13 @@ class ReplacedLastCopyTest {
 
     @Test
     void theRowsOfOneThatIsTooFarBehindToBeComparedAreKeptForGood() {
+        List<Branch> known = branchesOn(scene.leader(KEY));
         holder.stop();
         List<SimulatedNode> others =
                 scene.replicas(KEY).stream().filter(SimulatedNode::isRunning).toList();
-        for (int election = 0; election <= Lineages.MAX_BRANCHES; election++) {
+        // Not every pause begins a branch.
+        for (int pause = 0; !Collections.disjoint(known, branchesOn(scene.leader(KEY))); pause++) {
+            assertThat(pause).as("pauses").isLessThan(2 * Lineages.MAX_BRANCHES);
             SimulatedNode leader = scene.leader(KEY);
             leader.pause();
             scene.runSeconds(2);
@@ -84,6 +89,14 @@ class ReplacedLastCopyTest {
 
         assertThat(holder.disks().keptRows().values())
                 .anyMatch(note -> note.toStringUtf8().contains("too many elections"));
+    }
+
+    private List<Branch> branchesOn(SimulatedNode server) {
+        return server.tabletServer()
+                .tablets()
+                .find(tableId, Key.of(KEY))
+                .lineage()
+                .getBranchesList();
     }
 
     /** Leaves the witness down, and gives the disk on which it has the write. */
