@@ -106,3 +106,7 @@ a few thousand would probably have been missed.
 - Views, and `ALTER` during a commit. Backups are there only as pins.
 - Parts of over 1,024 keys, and the bounds on locks.
 - A sum after a disaster is excused by any reported write to its tables. The checks of single keys stay exact.
+
+## Two seeds that are not traced
+
+Of 1,600 more seeds from 3000000, on the final code, 1,598 passed. Seed 3000924 failed with "a sample was set aside, though nothing was lost", and 3001520 with "commits did not resume within PT50S". `--replay SEED` shows each again.

@@ -98,7 +98,7 @@ The [README](../README.md#known-issues) lists the open bugs, and [a review](prom
 
 **Not begun:** the benchmarks of twenty shards and of 1,000 servers on one machine, judging by cell, `best`, and tails that outlive leaders and merges (a sum under `auto` still waits after one). The trap limits of `tablet.options` still cost a tenth of a write's CPU.
 
-**Known issues without a `@KnownBug` test:** most needless refusals under `auto`, a swept `DELETE` that stops halfway, a schedule's forgotten backups, the waits for the controllers other than a fence's, a starved client of 0.5, a needless listed loss, an alteration after a rolled-back write, and `salvage`'s repeated rows.
+**Known issues without a `@KnownBug` test:** most needless refusals under `auto`, a swept `DELETE` that stops halfway, a schedule's forgotten backups, the waits for the controllers other than a fence's, a starved client of 0.5, a needless listed loss, the two untraced seeds under "Checks", an alteration after a rolled-back write, and `salvage`'s repeated rows.
 
 **Limits in the manual that stand in for a fix:** fences without controllers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, and a death and a restart without controllers.
 
@@ -107,7 +107,7 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 
 **Checks.**
 
-- The simulator ran 2,628 seeds with commits, where 10,000 are wanted, and many repeat a number on another commit. Of [389 on the final code](simulating-commits.md), one failed: seed 2000059 lists a loss that never was, after a force. It has no fix and no test yet.
+- The simulator ran 4,228 seeds with commits, where 10,000 are wanted, and many repeat a number on another commit. Of [1,989 on the final code](simulating-commits.md), three failed, and none of those has a fix or a test yet. Seed 2000059 lists a loss that never was, after a force. In 3000924 a sample is set aside needlessly, and in 3001520 commits do not resume within 50 s. The last two are not traced.
 - [An independent tester](checking-commits.md) (a model) found no partial commit in 58 faults, 5,806 transfers and 378 loads and reloads, the last of them on a24bfe0a.
 - On a24bfe0a the roll from 0.5.0, back and forward again passed with 5,283 writes, and the demo ran. Dashboards ran for a cold minute on 500,000 rows, with no miss and 33 of 33 answers right, but not beside a stream of commits. Their refusals rose from 13.7% to 15.0%.
 - The scripts of earlier releases' bugs have not been run again.

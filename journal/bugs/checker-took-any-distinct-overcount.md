@@ -13,3 +13,5 @@ It allowed a NULL wherever the count could be 16 times the values seen. It now c
 **Cost.** None.
 
 **Test.** `CheckerTest.aValueThatWasSeenOnceStandsForNoMoreThanARowDoes`.
+
+**Again, the other way round.** When the servers' rule became "within twofold" (ecea034e), the checker kept its copy of the former thresholds, and every acceptance test that checks dashboards failed on NULLs that were right. The checker now takes the bounds from `Frequencies`, applied to its own record of the sample, and keeps the lenient formula only for groups with over eight rows in doubt. After a change to what estimates withhold, run `MainJobTest`.

@@ -2,6 +2,7 @@ package io.minitable.workload.check;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.minitable.estimate.statistics.Frequencies;
 import io.minitable.workload.check.Verdict.Fault;
 import io.minitable.workload.history.Event.Estimate;
 import io.minitable.workload.history.Event.Group;
@@ -15,8 +16,8 @@ import java.util.stream.IntStream;
 /**
  * Promise 2, for dashboards: each number is the one that the sample's rows give at its watermark. Where a write of
  * unknown outcome touches a group, the number has to lie between the two possibilities. A distinct count is estimated
- * by a method of the servers' choosing, so it only has to be at least what the sample holds. It may be NULL where so many
- * values were seen once that the table could have many times as many.
+ * by a method of the servers' choosing, so it only has to be at least what the sample holds. It may be NULL where the
+ * bounds that those rows give are not within twofold of it.
  */
 final class EstimateCheck {
     private static final double RELATIVE_ROUNDING = 1e-9;
@@ -27,14 +28,11 @@ final class EstimateCheck {
     private final Versions versions;
     private final Verdict verdict;
 
-    /** Servers withhold a distinct count whose bounds are so many times apart. */
-    private static final double WITHHELD_SPREAD = 16;
+    /** Servers withhold a distinct count that may be off more than so many times. */
+    private static final double MOST_TIMES_OFF = 2;
 
-    /** Or whose high bound is so many times the count. */
-    private static final double WITHHELD_EXCESS = 8;
-
-    /** They give any count of fewer sampled values, with a notice. */
-    private static final int WITHHELD_VALUES = 10;
+    /** With up to so many rows in doubt, each choice among them is tried. */
+    private static final int MOST_ROWS_TRIED = 8;
 
     private record Bounds(double low, double high, boolean mustExist, boolean mayBeNull) {
         Bounds(double low, double high, boolean mustExist) {
@@ -49,6 +47,7 @@ final class EstimateCheck {
     /** The rows of one group. */
     private static final class Tally {
         final IntStream.Builder values = IntStream.builder();
+        final IntStream.Builder doubtfulHosts = IntStream.builder();
         long rows;
         long bytes;
         long doubtfulRows;
@@ -122,6 +121,7 @@ final class EstimateCheck {
                 row -> {
                     Tally tally = tally(tallies, groups.codes[row]);
                     tally.doubtfulRows++;
+                    tally.doubtfulHosts.add(hosts[row]);
                     tally.doubtfulBytes += versions.bytes(row);
                 });
         double scale = 100 / Double.parseDouble(stamp.percentOfKeys());
@@ -178,22 +178,45 @@ final class EstimateCheck {
     private static Bounds distinctBounds(Tally tally, double scale) {
         Multiset<Integer> rowsByValue = HashMultiset.create();
         tally.values.build().forEach(rowsByValue::add);
-        Multiset<Integer> valuesByRows = HashMultiset.create();
-        rowsByValue.forEachEntry((_, rows) -> valuesByRows.add(rows));
-        int values = valuesByRows.size();
+        Frequencies sure = frequencies(rowsByValue);
+        double values = sure.distinct();
         double doubtful = (double) tally.doubtfulRows;
-        double once = valuesByRows.count(1) + doubtful;
-        double surelyOnce = Math.max(0, valuesByRows.count(1) - doubtful);
-        double twice = valuesByRows.count(2) + doubtful;
+        double once = sure.once() + doubtful;
+        double surelyOnce = Math.max(0, sure.once() - doubtful);
+        double twice = sure.twice() + doubtful;
         double most = values + doubtful + (once + byChance(once)) * scale;
         double least = values + missed(surelyOnce - byChance(surelyOnce), twice + byChance(twice) + 1, scale);
-        double leastEstimate = Math.floor(values + missed(surelyOnce, twice + 1, scale));
-        boolean isOpen = scale > 1
-                && values + doubtful >= WITHHELD_VALUES
-                && ((once > 0 && most > WITHHELD_SPREAD * Math.floor(least))
-                        || (once >= WITHHELD_VALUES && most > WITHHELD_EXCESS * leastEstimate));
-        double ifUnique = values - valuesByRows.count(1) + once * scale;
-        return new Bounds(values, Math.ceil(ifUnique), tally.rows > 0, isOpen);
+        boolean mayBeTooWide = tally.doubtfulRows <= MOST_ROWS_TRIED
+                ? mayBeTooWide(rowsByValue, tally.doubtfulHosts.build().toArray(), 0, 1 / scale)
+                : Math.ceil(most) > MOST_TIMES_OFF * Math.floor(least);
+        double ifUnique = values - sure.once() + once * scale;
+        return new Bounds(values, Math.ceil(ifUnique), tally.rows > 0, scale > 1 && once > 0 && mayBeTooWide);
+    }
+
+    private static Frequencies frequencies(Multiset<Integer> rowsByValue) {
+        Multiset<Integer> valuesByRows = HashMultiset.create();
+        rowsByValue.forEachEntry((_, rows) -> valuesByRows.add(rows));
+        return new Frequencies(
+                valuesByRows.size(), valuesByRows.count(1), valuesByRows.count(2), valuesByRows.count(3));
+    }
+
+    /** Whether the count is withheld for some choice among the doubtful rows from that one on. */
+    private static boolean mayBeTooWide(Multiset<Integer> rowsByValue, int[] doubtful, int from, double fraction) {
+        if (from == doubtful.length) {
+            return isTooWide(frequencies(rowsByValue), fraction);
+        }
+        Multiset<Integer> withIt = HashMultiset.create(rowsByValue);
+        withIt.add(doubtful[from]);
+        return mayBeTooWide(rowsByValue, doubtful, from + 1, fraction)
+                || mayBeTooWide(withIt, doubtful, from + 1, fraction);
+    }
+
+    /** The count may have been rounded either way. */
+    private static boolean isTooWide(Frequencies seen, double fraction) {
+        double count = seen.estimate(fraction);
+        var bounds = seen.bounds(fraction);
+        return seen.once() > 0
+                && (bounds.low() * MOST_TIMES_OFF < count + 1 || bounds.high() > MOST_TIMES_OFF * (count - 1));
     }
 
     private static double byChance(double count) {

@@ -218,15 +218,25 @@ class CheckerTest {
     @ParameterizedTest
     @CsvSource({
         "DISTINCT_HOSTS, 1, 10, true",
-        "DISTINCT_HOSTS, 1, 9, false",
+        "DISTINCT_HOSTS, 1, 1, true",
         "DISTINCT_HOSTS, 50, 10, false",
-        "DISTINCT_HOSTS, 1, 300, false",
+        "DISTINCT_HOSTS, 1, 300, true",
+        "DISTINCT_HOSTS, 1, 1000, false",
         "DISTINCT_HOSTS, 100, 10, false",
         "COUNT, 1, 10, false"
     })
     void onlyADistinctCountThatTheSampleCannotBoundMayBeNull(
             Panel.Measure measure, String percent, int hosts, boolean right) throws IOException {
         assertVerdictOnHosts(measure, percent, hosts, Double.NaN, right);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, true", "1000, false"})
+    void anUnknownWriteExcusesNoNullThatNeitherOutcomeGives(int hosts, boolean right) throws IOException {
+        String key = firstKey(hash -> Long.compareUnsigned(hash, Long.MAX_VALUE / 100) < 0);
+        Page page = new Page(700, "another", "deu", "text/html", 200, 1, 0);
+        events.add(new Write(key, Operation.PUT, page, Outcome.UNKNOWN, 0, SECOND, 2 * SECOND));
+        assertVerdictOnHosts(Panel.Measure.DISTINCT_HOSTS, "1", hosts, Double.NaN, right);
     }
 
     @ParameterizedTest
