@@ -79,7 +79,7 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 The [README](../README.md#known-issues) lists the open bugs, and [a review](promises-and-tests-since-0.5.md) the promises and tests that are weaker than 0.5.0's.
 
-**Losses and wrong answers.**
+**Losses and wrong answers.** Nothing shows that the first two have no fix left to try, so they come before speed work.
 
 - A reload that goes row by row, as before `finish_upgrade`, can give its rows a `_commit_ts` below watermarks that lacked them.
 - At a fixed rate, 14% of biased picks among near ties are answered, and 2.1% of the distinct counts that are shown bare at 1% are off twofold.
@@ -110,7 +110,10 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 - The simulator ran 4,228 seeds with commits, where 10,000 are wanted, and many repeat a number on another commit. Of [1,989 on the final code](simulating-commits.md), three failed, and none of those has a fix or a test yet. Seed 2000059 lists a loss that never was, after a force. In 3000924 a sample is set aside needlessly, and in 3001520 commits do not resume within 50 s. The last two are not traced.
 - [An independent tester](checking-commits.md) (a model) found no partial commit in 58 faults, 5,806 transfers and 378 loads and reloads, the last of them on a24bfe0a.
 - On a24bfe0a the roll from 0.5.0, back and forward again passed with 5,283 writes, and the demo ran. Dashboards ran for a cold minute on 500,000 rows, with no miss and 33 of 33 answers right, but not beside a stream of commits. Their refusals rose from 13.7% to 15.0%.
-- The scripts of earlier releases' bugs have not been run again.
+- The scripts of earlier releases' bugs have not been run again, and no unseen set of panels has run on this code.
+- `.ci/run` has not passed in one piece on this code. Its modules ran on 4b9d1581, and acceptance by itself on the same product code. The ten cases that failed, one in `lab` and nine through [the checker](bugs/checker-took-any-distinct-overcount.md), pass since their tests were mended.
+- The review of tests ends at dc995c93, and does not name `released-numbers.txt`, `LocalTables` or `EngineTest`. `EstimateCheck` accepts more NULLs than it did, as the manual now does. Its first form was reviewed, but not the two corrections that followed.
+- The README has 1,559 words where 900 are wanted, and the users' pages 26,964 where 26,000 are.
 
 Dashboards:
 
