@@ -245,9 +245,12 @@ def machine_metrics(data: Path) -> dict[str, float]:
     user, nice, system, _, waiting, interrupts, soft_interrupts, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     ticks = {"user": user + nice, "kernel": system + interrupts + soft_interrupts, "waiting": waiting, "stolen": stolen}
     memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
+    devices = [line.split(":")[1].split() for line in Path("/proc/net/dev").read_text().splitlines()[2:] if line.split(":")[0].strip() != "lo"]
     return {f"cpu_{name}_seconds_total": count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()} | {
         "memory_available_bytes": int(memory["MemAvailable:"]) * 1024,
         "disk_free_bytes": shutil.disk_usage(data).free,
+        "sent_bytes_total": sum(int(device[8]) for device in devices),
+        "sent_packets_total": sum(int(device[9]) for device in devices),
     }
 
 

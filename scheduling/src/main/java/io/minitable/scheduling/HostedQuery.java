@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** The part of a query that workers touch: its session and its source of pages. Any thread may stop it. */
 final class HostedQuery<S extends QuerySession> {
     private final Supplier<S> sessions;
+    private final Runnable beforePage;
     private @Nullable S session;
     private @Nullable MinitableException stopped;
 
-    HostedQuery(Supplier<S> sessions) {
+    HostedQuery(Supplier<S> sessions, Runnable beforePage) {
         this.sessions = sessions;
+        this.beforePage = beforePage;
     }
 
     /** A page's route, with the page itself if that is the light lane. */
@@ -32,6 +34,7 @@ final class HostedQuery<S extends QuerySession> {
 
     /** Computes a page, and releases everything unless more pages follow. */
     QueryPage nextPage(PageSource<S> source) {
+        beforePage.run();
         boolean more = false;
         try {
             QueryPage page = source.next(session());

@@ -113,9 +113,15 @@ public final class QueryHost<S extends QuerySession> {
         }
         Duration timeLimit = settings.get(limits.timeLimit());
         long limitMillis = timeoutMillis > 0 ? Math.min(timeoutMillis, timeLimit.toMillis()) : timeLimit.toMillis();
-        var query = new Paged(queryId, requester, Duration.ofMillis(limitMillis), admission.get());
+        var event = new PartialQueryEvent(queryId);
+        var query = new Paged(
+                queryId,
+                requester,
+                Duration.ofMillis(limitMillis),
+                admission.get().whenComplete((_, _) -> event.admit()),
+                new HostedQuery<>(sessions, event::beginPage));
         queries.put(queryId, query);
-        return query.page(0);
+        return query.page(0).whenComplete((page, _) -> event.finish(page));
     }
 
     /** As the other {@code start}, for queries that all take their turns as one user's. */
@@ -193,7 +199,7 @@ public final class QueryHost<S extends QuerySession> {
         private final Requester requester;
         private final Duration pageLimit;
         private final CompletableFuture<PageSource<S>> source;
-        private final HostedQuery<S> hosted = new HostedQuery<>(sessions);
+        private final HostedQuery<S> hosted;
         private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
         /** The latest page, which is kept for a repeated request. */
@@ -206,7 +212,13 @@ public final class QueryHost<S extends QuerySession> {
         private boolean idle;
         private int unrenewedIntervals;
 
-        Paged(long id, Requester requester, Duration pageLimit, CompletableFuture<PageSource<S>> source) {
+        Paged(
+                long id,
+                Requester requester,
+                Duration pageLimit,
+                CompletableFuture<PageSource<S>> source,
+                HostedQuery<S> hosted) {
+            this.hosted = hosted;
             this.id = id;
             this.requester = requester;
             this.pageLimit = pageLimit;

@@ -109,12 +109,15 @@ final class Dispatcher {
         if (prepared != null) {
             begin(prepared.shownText());
         }
+        var event = new StatementEvent(session.processId(), prepared == null ? "" : prepared.shownText());
         long startNanos = System.nanoTime();
         try {
             run(portal, reader);
         } catch (MinitableException failure) {
             ended(portal, startNanos, failure.state());
             throw failure;
+        } finally {
+            event.finish();
         }
         ended(portal, startNanos, null);
     }

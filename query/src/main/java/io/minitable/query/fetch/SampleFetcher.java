@@ -271,10 +271,17 @@ public final class SampleFetcher {
                     id -> broadcasts.ask(
                             server.address(),
                             read.fragment(),
-                            () -> server.ask(
-                                    QueryMethods.SAMPLE_QUERY,
-                                    request.setQueryId(id).build()))));
+                            () -> send(request.setQueryId(id).build(), server))));
             return running.getLast();
+        }
+
+        private CompletableFuture<QueryPage> send(SampleQueryRequest request, Liveness.Server server) {
+            return ShardAnswerEvent.record(
+                    request,
+                    view,
+                    part.shard().getId(),
+                    server.address(),
+                    server.ask(QueryMethods.SAMPLE_QUERY, request));
         }
 
         private void note(MinitableException failure) {
