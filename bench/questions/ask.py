@@ -108,10 +108,10 @@ def fetch(connection: Connection, sql: str) -> Rows:
              for name, value in zip(names, row)} for row in cursor]
 
 
-def exact_answers(postgres: Connection, questions: list[Question], file: Path) -> list[Rows]:
-    """The first 20 rows of each. A kept answer is used only for the same text and the same data."""
+def exact_answers(postgres: Connection, admin: Connection, questions: list[Question], file: Path) -> list[Rows]:
+    """The first 20 rows of each. A kept answer is used only for the same text and the same data, and needs no rows in PostgreSQL."""
     kept: dict[str, Rows] = json.loads(file.read_text()) if file.exists() else {}
-    data = fetch(postgres, "SELECT count(*), sum(bytes), (SELECT count(*) FROM links) AS links FROM pages")
+    data = fetch(admin, "SELECT count(*), sum(bytes), (SELECT count(*) FROM links) AS links FROM pages")
     answers = []
     for question in questions:
         label = f"{question.name} {hashlib.sha256(f'{data}{question.sql}'.encode()).hexdigest()[:16]}"
@@ -264,7 +264,7 @@ def main() -> None:
         start = time.monotonic()
         load(postgres, admin, Crawl(options.pages, options.seed, options.salt), options.rates.split(","), not options.no_sites)
         print(f"The load took {time.monotonic() - start:.0f} s", file=sys.stderr)
-    answers = exact_answers(postgres, questions, options.answers)
+    answers = exact_answers(postgres, admin, questions, options.answers)
 
     tallies = {"auto": ask_all(admin, options.minitable, "auto", questions, answers)}
     if options.tally:
