@@ -127,6 +127,7 @@ specification that it was built to. None of them is in this repository.
 - [The automatic rate](automatic-rate.md)
 - [A gate for estimates](estimates-gate.md)
 - [Exact, bounded or refused](exact-or-refused.md)
+- [Near ties are a limit of the design](near-ties.md)
 - [Estimates from samples by site](estimates-by-site.md)
 - [Columns generated from the key](generated-columns.md)
 - [Looking keys up in joins](drilling-down.md)
