@@ -35,6 +35,10 @@ FIRST_PORT = 7400
 PORTS_A_NODE = 3
 WATCH_SECONDS = 10
 LOG_END_BYTES = 100_000
+RECORDED_ROLES = ("sample", "gateway")
+RECORDED_EVENTS = ("minitable.Statement", "minitable.ShardAnswer", "minitable.PartialQuery", "jdk.ExecutionSample")
+# It runs from the start, since a recording that begins later has compiled code thrown away.
+RECORDING = "-XX:StartFlightRecording:settings=none,maxage=10m,+jdk.ExecutionSample#period=50ms," + ",".join(f"+{event}#enabled=true" for event in RECORDED_EVENTS)
 PAUSE = re.compile(r"\[(\d+)ms\].* (?:Pause|Allocation Stall) .* ([\d.]+)ms$", re.MULTILINE)
 
 
@@ -141,7 +145,8 @@ class Machine:
             command += [f"--certs={self.certs}", f"--join={self.plan.controllers()}"]
             command += [f"--set={setting}" for setting in settings + self.plan.settings]
             gc_log = f"-Xlog:gc,gc+phases:file={self.data}/logs/{node.name}.gc:timemillis"
-            self.spawn(node.name, command, self.environment(node.kind, "-Xlog:async", gc_log, f"-Djava.io.tmpdir={self.data}/run"))
+            java_options = ["-Xlog:async", gc_log, f"-Djava.io.tmpdir={self.data}/run", *([RECORDING] if node.kind in RECORDED_ROLES else [])]
+            self.spawn(node.name, command, self.environment(node.kind, *java_options))
         if not self.pid("watch"):
             options = {"plan": self.plan_file, "index": self.index, "certs": self.certs, "data": self.data, "results": self.results}
             self.spawn("watch", [sys.executable, __file__, *(f"--{name}={value}" for name, value in options.items()), "watch"], dict(os.environ))
@@ -185,6 +190,15 @@ class Machine:
         """RUN RATE: adds to the results what 'minitable check' needs for the samples up to that rate."""
         if (history := self.data / "history" / run).exists():
             subprocess.run([MINITABLE, "excerpt", str(history), f"--up-to={rate}", f"--into={self.results / run}"], check=True)
+
+    def recordings(self, run: str, seconds: str, *roles: str) -> None:
+        """RUN SECONDS [ROLE...]: adds to the results the last seconds of the nodes' flight recordings, for WhereTimeGoes.java."""
+        (self.results / run).mkdir(exist_ok=True)
+        for node in self.nodes(roles or RECORDED_ROLES):
+            if pid := self.pid(node.name):
+                file = self.results.resolve() / run / f"{node.name}.jfr"
+                jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+                subprocess.run([jcmd, str(pid), "JFR.dump", f"begin=-{seconds}s", f"filename={file}"], check=True, stdout=subprocess.DEVNULL)
 
     def collect(self) -> None:
         """: adds to the results the metrics so far, the collectors' pauses, and both ends of each log."""
@@ -255,7 +269,7 @@ def machine_metrics(data: Path) -> dict[str, float]:
 
 
 def main() -> None:
-    commands = ("start", "signal", "stop", "sql", "workload", "excerpt", "collect", "watch")
+    commands = ("start", "signal", "stop", "sql", "workload", "excerpt", "recordings", "collect", "watch")
     usage = "\n".join(f"  {name} {getattr(Machine, name).__doc__}".replace(" :", ":") for name in commands)
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"commands:\n{usage}", formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--plan", type=Path, required=True)
