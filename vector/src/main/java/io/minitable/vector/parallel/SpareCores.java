@@ -7,22 +7,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Helps a gateway's large merges with virtual threads. All queries together get as many helpers as leave one core to the others. */
 public final class SpareCores implements Workers {
-    private static final SpareCores SHARED = new SpareCores();
+    private static final SpareCores SHARED = new SpareCores(Runtime.getRuntime().availableProcessors() - 2);
     /** Fewer are done in about the time that helpers take to start. */
     private static final int MIN_ROWS = 1 << 15;
 
     /** Of one job, with the caller's. */
     public static final int MAX_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 16);
 
-    private final Semaphore free = new Semaphore(Runtime.getRuntime().availableProcessors() - 2);
+    private final Semaphore free;
 
-    private SpareCores() {}
+    SpareCores(int helpers) {
+        this.free = new Semaphore(helpers);
+    }
 
     /** The threads for work on so many rows. */
     public static Workers forRows(long rowCount) {
@@ -31,15 +34,17 @@ public final class SpareCores implements Workers {
 
     @Override
     public <U, W extends Consumer<U>> List<W> run(List<U> units, Supplier<W> maker) {
-        var job = new Job<>(new ConcurrentLinkedQueue<>(units), maker);
+        var job = new Job<>(new LinkedBlockingQueue<>(units), maker);
         List<Thread> helpers = new ArrayList<>();
-        while (helpers.size() < Math.min(MAX_THREADS, units.size()) - 1 && free.tryAcquire()) {
-            helpers.add(Thread.startVirtualThread(Claimant.shared(() -> {
-                job.work();
-                free.release();
-            })));
-        }
-        job.work();
+        // Helpers that were busy when the job began join it as they come free.
+        job.work(() -> {
+            while (helpers.size() < Math.min(MAX_THREADS - 1, job.units.size()) && free.tryAcquire()) {
+                helpers.add(Thread.startVirtualThread(Claimant.shared(() -> {
+                    job.work(() -> {});
+                    free.release();
+                })));
+            }
+        });
         helpers.forEach(Uninterruptibles::joinUninterruptibly);
         job.failures.forEach(Throwables::throwIfUnchecked);
         return List.copyOf(job.workers);
@@ -58,10 +63,11 @@ public final class SpareCores implements Workers {
 
         /** It yields after each unit, since nothing else takes a virtual thread off its core. */
         @SuppressWarnings("ThreadPriorityCheck")
-        void work() {
+        void work(Runnable beforeEachUnit) {
             try {
                 W worker = null;
                 for (U unit = units.poll(); unit != null; unit = units.poll()) {
+                    beforeEachUnit.run();
                     if (worker == null) {
                         worker = maker.get();
                         workers.add(worker);
