@@ -23,6 +23,7 @@ import io.minitable.scheduling.WorkClock;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentHashes;
 import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.scan.Results;
 import io.minitable.vector.scan.ScanExecutor;
@@ -41,9 +42,6 @@ final class ShardQuery implements PageSource<ShardSession> {
 
     /** Each page of a long result is a round trip. */
     private static final int LATER_PAGE_BYTES = 4 * PAGE_BYTES;
-
-    /** About how much larger a fragment is as objects than as a message. */
-    private static final long HEAP_BYTES_PER_QUERY_BYTE = 8;
 
     private final QueryEngines engines;
     private final SampleQueryRequest request;
@@ -173,16 +171,18 @@ final class ShardQuery implements PageSource<ShardSession> {
         try {
             return query.despiteShortage(() -> {
                 results = reuses()
-                        ? query.runWithReuse(
-                                fragment,
-                                HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize(),
-                                request.getSubscription())
+                        ? query.runWithReuse(fragment, ownBytes(fragment), request.getSubscription())
                         : query.run(fragment);
                 return page(results, PAGE_BYTES);
             });
         } catch (Unsupported cause) {
             return fallBack(session, fragment, rows, cause);
         }
+    }
+
+    /** A shape holds two copies of the expressions. The sides of its joins are shared, and the cache counts each once. */
+    private static long ownBytes(Fragment fragment) {
+        return 2 * Trees.heapBytes(fragment.scalars());
     }
 
     private QueryPage fallBack(ShardSession session, Fragment fragment, ShardView rows, Unsupported cause) {

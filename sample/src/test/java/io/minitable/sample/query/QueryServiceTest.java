@@ -11,6 +11,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.NodeRef;
@@ -25,9 +26,13 @@ import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ShardStore;
 import io.minitable.sample.store.ColumnStorage;
+import io.minitable.sql.fragment.Broadcast;
+import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
+import io.minitable.types.SqlType;
 import io.minitable.types.batch.RowBatches;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -42,6 +47,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,6 +200,34 @@ class QueryServiceTest {
         store.append(0, source.changes(KeyRange.ALL, HashBand.ALL, from, source.now()));
         QueryPage page = Futures.await(ask(++lastQueryId, COUNT, 0));
         assertThat(RowBatches.rows(page.getRows()).getFirst()).containsExactly(rowCount());
+    }
+
+    @Test
+    void shapesThatShareTheSideOfAJoinAreNotEachChargedForIt() {
+        Broadcast side = Broadcast.of(List.of(RowBatches.of(
+                List.of("VARCHAR"),
+                IntStream.range(0, 50_000).mapToObj(i -> new Object[] {"l" + i}).toList())));
+        Futures.await(process.rpc()
+                .call(
+                        address,
+                        QueryMethods.SAMPLE_BROADCAST,
+                        BroadcastBatch.newBuilder()
+                                .setName(side.name())
+                                .setRows(side.batches().getFirst())
+                                .build(),
+                        PATIENCE));
+        for (int shape = 0; shape < 10; shape++) {
+            Fragment plain = Fragments.decode(
+                    Panels.of("SELECT language, count(*) FROM t WHERE bytes <> " + shape + " GROUP BY 1"));
+            var join = new Step.Join(
+                    false,
+                    List.of(new Step.Join.Key(plain.outputs().getFirst(), false)),
+                    List.of(Columns.added(0, SqlType.TEXT)),
+                    side);
+            Futures.await(ask(++lastQueryId, Fragments.encode(plain.withSteps(plain.filter(), List.of(join))), 0));
+        }
+        assertThat(process.meters().get("minitable.sample.reuse.bytes").gauge().value())
+                .isBetween((double) side.bytes(), 2.0 * side.bytes());
     }
 
     @Test
