@@ -41,11 +41,10 @@ final class Admission {
     /** For the queries whose final steps cost more than their reads. These are as wide as this gateway's cores allow. */
     private final Map<Lane, Turns> ownLanes = new EnumMap<>(Lane.class);
 
-    private final ShapeCosts costs = new ShapeCosts();
     private final SharedBuilds builds = new SharedBuilds();
     private final AtomicInteger savedAnswers = new AtomicInteger(MAX_SAVED_ANSWERS);
     private final Settings settings;
-    private final Background background;
+    private final LowPriorityThreads background;
 
     /** {@code lowThreads} makes so many threads that give way to others. */
     Admission(Settings settings, MeterRegistry meters, IntFunction<Executor> lowThreads) {
@@ -62,7 +61,7 @@ final class Admission {
                     .description("Sample queries that wait for their turn")
                     .register(meters);
         }
-        this.background = new Background(lowThreads.apply(Stream.of(Lane.values())
+        this.background = new LowPriorityThreads(lowThreads.apply(Stream.of(Lane.values())
                 .filter(Lane::givesWay)
                 .mapToInt(lane ->
                         turnsOf(lane, false).room() + turnsOf(lane, true).room())
@@ -81,10 +80,6 @@ final class Admission {
 
     Turns turnsOf(Lane lane, boolean isOwn) {
         return requireNonNull((isOwn ? ownLanes : lanes).get(lane));
-    }
-
-    ShapeCosts costs() {
-        return costs;
     }
 
     SharedBuilds builds() {

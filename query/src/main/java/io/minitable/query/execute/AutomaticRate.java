@@ -11,11 +11,10 @@ import io.minitable.core.SqlState;
 import io.minitable.estimate.Caveat;
 import io.minitable.estimate.GaugedQuery;
 import io.minitable.estimate.PartialAnswers;
-import io.minitable.query.execute.RateChoices.Answerer;
-import io.minitable.query.execute.RateChoices.Choice;
+import io.minitable.query.execute.RateMemory.Answerer;
+import io.minitable.query.execute.RateMemory.Choice;
 import io.minitable.query.fetch.ScanTooLarge;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
 import java.util.Collections;
@@ -36,15 +35,18 @@ import org.jspecify.annotations.Nullable;
  *   <li>the largest sample as a <em>last resort</em>, if its answer's headline has enough.
  * </ol>
  *
- * <p>Samples are asked the {@link GaugedQuery}, so the rows that are judged are the rows that are sent. {@link RateChoices} only let a
+ * <p>Samples are asked the {@link GaugedQuery}, so the rows that are judged are the rows that are sent. The {@link RateMemory} only lets a
  * query skip reads that were in vain before. What is no estimate is {@linkplain PartialAnswers exact or refused}.
  */
 final class AutomaticRate {
     private final Reads reads;
-    private final RateChoices choices;
-    private final RateChoices.Key key;
-    private final Supplier<RateChoices.Key> kin;
-    private final BoundQuery query;
+    private final PanelQuery query;
+    private final List<Rate> rates;
+    private final RateMemory memory;
+
+    /** That of similar queries, for a panel that has none of its own yet. */
+    private final Supplier<RateMemory> similar;
+
     private final Supplier<GaugedQuery> gauged;
     private final QueryContext context;
     private final ReadSettings.Auto auto;
@@ -65,7 +67,7 @@ final class AutomaticRate {
         List<Rate> ready(List<Rate> rates);
 
         /** The context has a fixed rate. */
-        Answer sample(BoundQuery query, QueryContext context);
+        Answer sample(PanelQuery query, QueryContext context);
 
         /** Fails with {@link ScanTooLarge} if the source would be refused, before any tablet is troubled. */
         boolean isNarrow(QueryContext context);
@@ -100,27 +102,20 @@ final class AutomaticRate {
                 .toList();
     }
 
-    AutomaticRate(
-            Reads reads,
-            RateChoices choices,
-            BoundQuery query,
-            QueryShape shape,
-            List<Rate> rates,
-            QueryContext context) {
+    AutomaticRate(Reads reads, PanelQuery query, List<Rate> rates, QueryContext context) {
         ReadSettings settings = context.settings();
         this.auto = requireNonNull(settings.auto());
         this.reads = reads;
-        this.choices = choices;
-        this.key = new RateChoices.Key(
-                shape.hashCode(),
-                false,
+        this.rates = rates;
+        var terms = new RateMemory.Terms(
                 rates,
                 auto,
                 settings.allowLargeScans(),
                 settings.markStale() ? Duration.ZERO : settings.maxStaleness());
-        this.kin = Suppliers.memoize(() -> key.ofKin(shape.kin()));
+        this.memory = query.panel().rateUnder(terms);
+        this.similar = Suppliers.memoize(() -> query.similar().rateUnder(terms));
         this.query = query;
-        this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query));
+        this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query.bound()));
         this.context = context;
         this.maxError = auto.maxError().fraction().doubleValue();
         this.isOfPresent = context.fixedWatermark().isEmpty();
@@ -129,28 +124,26 @@ final class AutomaticRate {
 
     /** What has answered the query last, or else the sample that it would try first. Empty for the source. */
     Optional<Rate> first() {
-        return key.rates().isEmpty() || lastAnswerer() != Answerer.SAMPLES
-                ? Optional.empty()
-                : Optional.of(firstRate());
+        return rates.isEmpty() || lastAnswerer() != Answerer.SAMPLES ? Optional.empty() : Optional.of(firstRate());
     }
 
     private Answerer lastAnswerer() {
-        return choices.of(key).map(Choice::answerer).orElse(Answerer.SAMPLES);
+        return memory.choice().map(Choice::answerer).orElse(Answerer.SAMPLES);
     }
 
     private Rate firstRate() {
-        return choices.of(key)
-                .or(() -> choices.of(kin.get()))
+        return memory.choice()
+                .or(() -> similar.get().choice())
                 .map(Choice::rate)
-                .orElse(key.rates().getFirst());
+                .orElse(rates.getFirst());
     }
 
     Answer answer() {
-        if (key.rates().isEmpty()) {
+        if (rates.isEmpty()) {
             return reads.source();
         }
         boolean isNarrow =
-                lastAnswerer() == Answerer.FEW_KEYS || (choices.of(key).isEmpty() && isNarrow());
+                lastAnswerer() == Answerer.FEW_KEYS || (memory.choice().isEmpty() && isNarrow());
         try {
             return (isNarrow ? fromSource(Answerer.FEW_KEYS) : Optional.<Answer>empty()).orElseGet(this::climb);
         } catch (MinitableException failure) {
@@ -165,11 +158,11 @@ final class AutomaticRate {
 
     private Answer climb() {
         Rate first = firstRate();
-        List<Rate> ready = reads.ready(key.rates());
+        List<Rate> ready = reads.ready(rates);
         // If no sample is ready, a read of one says so in the usual way.
         Rate largest = ready.isEmpty() ? first : ready.getLast();
         boolean needsAllRows = gauged.get().gauges().isEmpty()
-                && PartialAnswers.anyRowsWanted(query.relation()).isEmpty();
+                && PartialAnswers.anyRowsWanted(query.bound().relation()).isEmpty();
         for (Rate rate : ready) {
             if (!needsAllRows
                     && rate.compareTo(first) >= 0
@@ -192,7 +185,7 @@ final class AutomaticRate {
                         // The source may have taken long to fail, so the sample is read anew.
                         return fromLargest(rate);
                     }
-                    keep(key, new Choice(rate, Answerer.SAMPLES));
+                    keep(memory, new Choice(rate, Answerer.SAMPLES));
                     throw withoutSource == SourceBackoff.Cause.TOO_SLOW
                             ? RateRefusals.sourceTooSlow(rejected.refusal)
                             : rejected.refusal;
@@ -204,7 +197,7 @@ final class AutomaticRate {
         Answer answer = null;
         try {
             answer = reads.sample(
-                    rate.isWhole() ? query : gauged.get().query(),
+                    rate.isWhole() ? query : query.inForm(gauged.get().query()),
                     context.trying(rate).withoutOpenPin());
             Outcome outcome = judge(answer, rate, isLastResort);
             if (outcome instanceof Rejected) {
@@ -250,16 +243,15 @@ final class AutomaticRate {
             answer.note(
                     "groups that are too rare to be sampled are missing, however large their means, ratios or percentiles may be");
         }
-        var choice =
-                new Choice(RateChoices.worthTrying(key.rates(), rate, precision.error(), maxError), Answerer.SAMPLES);
-        keep(key, choice);
-        keep(kin.get(), choice);
+        var choice = new Choice(RateMemory.worthTrying(rates, rate, precision.error(), maxError), Answerer.SAMPLES);
+        keep(memory, choice);
+        keep(similar.get(), choice);
         return accept(answer);
     }
 
     /** Only an answer that is accepted fixes the watermark of its block. Its extremes are the source's. */
     private Accepted accept(Answer answer) {
-        answer.showOnly(query.relation().columns().size());
+        answer.showOnly(query.bound().relation().columns().size());
         answer.withhold(Caveat.EXTREMES);
         answer.withhold(Caveat.EVERY);
         if (!gauged.get().showsBounds()) {
@@ -309,16 +301,14 @@ final class AutomaticRate {
 
     private Optional<Answer> fromSource(Answerer answerer) {
         Optional<Answer> answer = readSource();
-        Rate next = answerer == Answerer.FEW_KEYS
-                ? key.rates().getFirst()
-                : key.rates().getLast();
-        answer.ifPresent(_ -> keep(key, new Choice(next, answerer)));
+        Rate next = answerer == Answerer.FEW_KEYS ? rates.getFirst() : rates.getLast();
+        answer.ifPresent(_ -> keep(memory, new Choice(next, answerer)));
         return answer;
     }
 
     private boolean isSourceWorthAsking() {
         if (withoutSource == null) {
-            withoutSource = choices.source().pauseOf(key).orElse(null);
+            withoutSource = memory.source().pause().orElse(null);
         }
         return withoutSource == null;
     }
@@ -328,7 +318,7 @@ final class AutomaticRate {
      * saved must not depend on how busy the servers are, so there a slow source is an error.
      */
     private <T> Optional<T> unlessRefused(Function<SourceBackoff.Attempt, T> source) {
-        SourceBackoff.Attempt attempt = choices.source().new Attempt(key);
+        SourceBackoff.Attempt attempt = memory.source().new Attempt();
         try {
             return isSourceWorthAsking() ? Optional.of(source.apply(attempt)) : Optional.empty();
         } catch (MinitableException failure) {
@@ -353,9 +343,9 @@ final class AutomaticRate {
         return isOfPresent && !auto.isSaved();
     }
 
-    private void keep(RateChoices.Key of, Choice choice) {
+    private void keep(RateMemory of, Choice choice) {
         if (mayLearn()) {
-            choices.keep(of, choice);
+            of.keep(choice);
         }
     }
 }

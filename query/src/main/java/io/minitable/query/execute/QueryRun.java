@@ -10,27 +10,32 @@ import io.micrometer.core.instrument.Timer;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Unsettled;
-import io.minitable.planner.Read;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.SourceChanged;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.Histogram;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query, from its first attempt to its answer. An attempt ends with an {@link Outcome}. Each {@link Setback} has a remedy, which
- * changes one thing about the next attempt.
+ * One query at one rate, from its first attempt to its answer. {@link #readSamples} has the steps of an attempt, in order. An attempt ends
+ * with an {@link Outcome}. Each {@link RetryCause} has a remedy, which changes one thing about the next attempt.
  */
 final class QueryRun implements AutoCloseable {
-    private final Steps steps;
+    private final QueryServices services;
+    private final PanelQuery asked;
+    private final ExactQuery exact;
+
+    /** Whether an exact answer is to have a watermark. */
+    private final boolean isDated;
+
     private final Meters meters;
     private final QueryContext context;
-    private final Multiset<Setback> setbacks = EnumMultiset.create(Setback.class);
+    private final Multiset<RetryCause> retries = EnumMultiset.create(RetryCause.class);
     private PreparedQuery query;
     private @Nullable Samples samples;
     private boolean hasRoom = true;
@@ -43,36 +48,13 @@ final class QueryRun implements AutoCloseable {
     /** An answer that is good enough, while a younger one is tried for. */
     private @Nullable Answered older;
 
-    /** What a run asks of its gateway. */
-    interface Steps {
-        PreparedQuery prepare(boolean testsAddends);
+    private record Samples(TailFetcher.Scans tails, SampleAttempts attempts) {}
 
-        /** Waits for whatever must come before a watermark starts to age. */
-        Samples await(PreparedQuery query);
-
-        Answer readSource(PreparedQuery query, long allowanceMillis);
-
-        Answered readSamples(SampleRead read);
-
-        SourceReader.Held hold(List<Read> reads);
-    }
-
-    record Samples(TailFetcher.Scans tails, SampleAttempts attempts) {}
-
-    /** One attempt at a query of samples. */
-    record SampleRead(
-            PreparedQuery query,
-            TailFetcher.Scans tails,
-            SampleView view,
-            boolean hasRoom,
-            long allowanceMillis,
-            QueryContext context) {}
-
-    sealed interface Outcome {}
+    private sealed interface Outcome {}
 
     private record Exact(Answer answer) implements Outcome {}
 
-    record Answered(Answer answer, Freshness freshness) implements Outcome {}
+    private record Answered(Answer answer, Freshness freshness) implements Outcome {}
 
     private record Failed(MinitableException failure) implements Outcome {}
 
@@ -91,14 +73,30 @@ final class QueryRun implements AutoCloseable {
         }
     }
 
-    QueryRun(Steps steps, Meters meters, QueryContext context) {
-        this.steps = steps;
-        this.meters = meters;
-        this.context = context;
-        this.query = steps.prepare(false);
+    static Answer answer(QueryServices services, PanelQuery query, QueryContext context) {
+        try (var run = new QueryRun(services, query, context, false)) {
+            return run.answer();
+        }
     }
 
-    Answer answer() {
+    /** For an exact query that stands in for a sample's. See {@link DatedSourceRead}. */
+    static Answer datedAnswer(QueryServices services, PanelQuery query, QueryContext context) {
+        try (var run = new QueryRun(services, query, context, true)) {
+            return run.answer();
+        }
+    }
+
+    private QueryRun(QueryServices services, PanelQuery asked, QueryContext context, boolean isDated) {
+        this.services = services;
+        this.asked = asked;
+        this.exact = new ExactQuery(services, asked.bound());
+        this.isDated = isDated;
+        this.meters = services.meters();
+        this.context = context;
+        this.query = services.preparer().prepare(asked, context);
+    }
+
+    private Answer answer() {
         return query.origins().rates().isEmpty()
                 ? attemptUntilAnswered()
                 : requireNonNull(meters.panelTime.record(this::attemptUntilAnswered));
@@ -135,8 +133,8 @@ final class QueryRun implements AutoCloseable {
                     if (older != null) {
                         return deliver(older);
                     }
-                    Setback setback = Setback.of(failure).orElseThrow(() -> failure);
-                    if (setbacks.add(setback, 1) == setback.maxRetries() || !remedy(setback, failure)) {
+                    RetryCause cause = RetryCause.of(failure).orElseThrow(() -> failure);
+                    if (retries.add(cause, 1) == cause.maxRetries() || !remedy(cause, failure)) {
                         throw failure;
                     }
                 }
@@ -152,22 +150,56 @@ final class QueryRun implements AutoCloseable {
 
     private Outcome attempt() {
         try {
-            if (query.origins().rates().isEmpty()) {
-                return new Exact(steps.readSource(query, allowanceMillis));
+            if (!query.origins().rates().isEmpty()) {
+                return readSamples();
             }
-            Samples awaited = samples == null ? steps.await(query) : samples;
-            samples = awaited;
-            QueryContext reading = heldSource == null ? context : context.readingFrom(heldSource);
-            var read = new SampleRead(query, awaited.tails, awaited.attempts.view(), hasRoom, allowanceMillis, reading);
-            return awaited.attempts.run(() -> steps.readSamples(read));
+            return new Exact(isDated ? exact.readDated(query, allowanceMillis, context) : exact.read(query, context));
         } catch (MinitableException failure) {
             return new Failed(failure);
         }
     }
 
+    private Answered readSamples() {
+        // 1. Wait for whatever must come before a watermark starts to age.
+        if (samples == null) {
+            samples = awaitSamples();
+        }
+        TailFetcher.Scans tails = samples.tails;
+        // 2. Wait for a turn in the lane of the panel's cost, and only then take the watermark.
+        SampleView view = attempts().view();
+        QueryContext reading = heldSource == null ? context : context.readingFrom(heldSource);
+        PlanRunner plans = services.plans();
+        return attempts()
+                .run(() -> services.engines().start(context.cancellation(), execution -> {
+                    // 3. Learn what the bounds need to know of outliers and of few values.
+                    PreparedQuery surveyed = plans.survey(query, tails.at(view.watermark()), view, context);
+                    PreparedQuery planned = hasRoom ? surveyed : surveyed.withoutRoom();
+                    // 4. Compute the sides of joins, and have every shard answer at the watermark.
+                    Relation finalQuery = plans.read(planned, view, execution, reading);
+                    // 5. Check for bias, compute the first rows, and judge their age.
+                    PlanRunner.Answered done =
+                            plans.finish(planned, finalQuery, view, allowanceMillis, execution, reading);
+                    return new Answered(done.answer(), done.freshness());
+                }));
+    }
+
+    private Samples awaitSamples() {
+        TailFetcher.Scans tails = services.tails()
+                .awaitScans(
+                        query.estimates().inquiry(),
+                        context.fixedWatermark(),
+                        context.settings().maxStaleness(),
+                        context.cancellation());
+        var choice = new WatermarkChoice(services.watermarks(), query.origins().rates(), context);
+        tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
+        choice.awaitEarlierReads();
+        PanelCost cost = asked.costAt(query.origins().largestRate());
+        return new Samples(tails, new SampleAttempts(services.admission(), cost, choice, context));
+    }
+
     /** Prepares the next attempt, or says that none is worth making. */
-    private boolean remedy(Setback setback, MinitableException failure) {
-        switch (setback) {
+    private boolean remedy(RetryCause cause, MinitableException failure) {
+        switch (cause) {
             case SNAPSHOT_LOST -> {
                 return startOver();
             }
@@ -184,7 +216,7 @@ final class QueryRun implements AutoCloseable {
             case OUTLASTED, UNANSWERED -> {
                 releaseSource();
                 if (samples == null
-                        || !(setback == Setback.OUTLASTED
+                        || !(cause == RetryCause.OUTLASTED
                                 ? attempts().retriesOutlasted()
                                 : attempts().retriesUnanswered(failure))) {
                     return false;
@@ -206,7 +238,9 @@ final class QueryRun implements AutoCloseable {
 
     private void prepareAgain() {
         close();
-        query = steps.prepare(setbacks.contains(Setback.OVERFLOW));
+        query = retries.contains(RetryCause.OVERFLOW)
+                ? services.preparer().prepareAnew(asked.bound(), context, true)
+                : services.preparer().prepare(asked, context);
     }
 
     /** Has the samples read at the time of the source's change, if the query is free to choose that. */
@@ -218,7 +252,7 @@ final class QueryRun implements AutoCloseable {
             return true;
         }
         SourceReader.Held held =
-                steps.hold(query.possibleReads(attempts().view().watermark()));
+                services.source().hold(query.possibleReads(attempts().view().watermark()), context.cancellation());
         heldSource = held.snapshot();
         attempts().notBefore(held.unchangedSince());
         return true;

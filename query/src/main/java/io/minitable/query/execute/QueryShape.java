@@ -203,17 +203,17 @@ final class QueryShape {
     }
 
     /** A hash that is equal for the shapes of one <em>family</em>, which differ only in their constants. */
-    int family() {
+    int familyHash() {
         Relation bare = Trees.replaceAll(
                 relation, scalar -> scalar instanceof Constant constant ? new Constant(null, constant.type()) : scalar);
         return 31 * bare.hashCode() + distances.hashCode();
     }
 
     /**
-     * A hash that is equal for shapes that are <em>akin</em>: they differ only in how far apart their times lie, and in thresholds that are
-     * between the same two powers of 4. So {@code ms > 1200} is akin to {@code ms > 3000}, but {@code lang = 'en'} is not to {@code lang = 'de'}.
+     * A hash that is equal for shapes that are <em>similar</em>: they differ only in how far apart their times lie, and in thresholds that are
+     * between the same two powers of 4. So {@code ms > 1200} is similar to {@code ms > 3000}, but {@code lang = 'en'} is not to {@code lang = 'de'}.
      */
-    int kin() {
+    int similarityHash() {
         return Trees.replaceAll(
                         relation,
                         scalar -> scalar instanceof Scalar.Call test && THRESHOLD_TESTS.contains(test.name())

@@ -56,6 +56,18 @@ public record ReadSettings(
         return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, auto);
     }
 
+    /** Without what only bears on the watermark, so that sessions which differ in that share their plans. */
+    ReadSettings forPlanning() {
+        return new ReadSettings(
+                sample,
+                DEFAULTS.maxStaleness,
+                false,
+                OptionalLong.empty(),
+                OptionalLong.empty(),
+                allowLargeScans,
+                auto);
+    }
+
     public ReadSettings allowingLargeScans() {
         return new ReadSettings(sample, maxStaleness, markStale, minWatermark, readAt, true, auto);
     }

@@ -53,7 +53,7 @@ final class SampleAttempts implements AutoCloseable {
     private static final int CROWD = 4;
 
     private final Admission admission;
-    private final ShapeCosts.Shape shape;
+    private final PanelCost cost;
     private final WatermarkChoice choice;
     private final QueryContext context;
     private final AtomicBoolean isSuspect = new AtomicBoolean();
@@ -83,9 +83,9 @@ final class SampleAttempts implements AutoCloseable {
         REFRESH
     }
 
-    SampleAttempts(Admission admission, ShapeCosts.Shape shape, WatermarkChoice choice, QueryContext context) {
+    SampleAttempts(Admission admission, PanelCost cost, WatermarkChoice choice, QueryContext context) {
         this.admission = admission;
-        this.shape = shape;
+        this.cost = cost;
         this.choice = choice;
         this.context = context;
         this.hadSnapshot = context.snapshot() != null && context.snapshot().hasBegun();
@@ -117,12 +117,12 @@ final class SampleAttempts implements AutoCloseable {
             return choice.viewAt(chosen, new ShardWork(new ShardWork.Terms(true, Duration.ZERO, grace()), isSuspect));
         }
         Duration waitedBefore = waited;
-        if (purpose == Purpose.ANSWER && !hasJoinedBuild && admission.builds().isUnderWay(shape)) {
+        if (purpose == Purpose.ANSWER && !hasJoinedBuild && admission.builds().isUnderWay(cost)) {
             purpose = Purpose.BUILD;
         }
         lane = chooseLane();
         if (lane.isForBuilds() && !hasJoinedBuild && purpose != Purpose.REFRESH) {
-            Optional<CompletableFuture<Boolean>> others = admission.builds().joinOrBegin(shape);
+            Optional<CompletableFuture<Boolean>> others = admission.builds().joinOrBegin(cost);
             isBuilder = others.isEmpty();
             if (others.isPresent()) {
                 hasJoinedBuild = true;
@@ -139,7 +139,7 @@ final class SampleAttempts implements AutoCloseable {
                 context.settings().maxStaleness().dividedBy(WAITS_IN_A_LIMIT));
         turn = queue.request(context.requester());
         await(turn.begun());
-        isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
+        isFirstOfFamily = lane == Lane.UNTRIED && cost.beginFirstBuild();
         chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
         long most = ownSnapshot().orElse(Long.MAX_VALUE);
         if (most < chosen.watermark()
@@ -151,27 +151,27 @@ final class SampleAttempts implements AutoCloseable {
     }
 
     private Lane chooseLane() {
-        Lane build = shape.buildLane();
+        Lane build = cost.buildLane();
         if (purpose == Purpose.REFRESH) {
             return rerunLane();
         } else if (purpose == Purpose.BUILD) {
             boolean isLong = build == Lane.LONG_BUILD || build == Lane.HUGE_BUILD;
-            return (shape.isKnown() && shape.repeatLane() == Lane.LIGHT && !isLong) ? Lane.REBUILD : build;
-        } else if (shape.isKnown()) {
-            return shape.repeatLane();
+            return (cost.isKnown() && cost.repeatLane() == Lane.LIGHT && !isLong) ? Lane.REBUILD : build;
+        } else if (cost.isKnown()) {
+            return cost.repeatLane();
         }
         // Another gateway may have had it built, which is worth a round trip to find out before it waits.
-        return turnsIn(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LOOK_UP : build;
+        return turnsIn(build).waiting() > 0 && cost.repeatLane() == Lane.LIGHT ? Lane.LOOK_UP : build;
     }
 
     /** A dear one queues as a build, since it is asked for only where there is room. */
     private Lane rerunLane() {
-        long nanos = shape.rerunNanos();
+        long nanos = cost.rerunNanos();
         return Lane.of(nanos, Lane.of(nanos, false) != Lane.LIGHT);
     }
 
     private Turns turnsIn(Lane chosen) {
-        return admission.turnsOf(chosen, shape.isMostlyOnGateway(chosen));
+        return admission.turnsOf(chosen, cost.isMostlyOnGateway(chosen));
     }
 
     private ShardWork.Terms terms() {
@@ -217,11 +217,11 @@ final class SampleAttempts implements AutoCloseable {
     boolean refreshesAfter(long ageMillis) {
         ShardWork work = requireNonNull(view).work();
         ShardWork.Spent spent = work.spent();
-        shape.finished(spent);
+        cost.finished(spent);
         close();
         admission.countAnswer();
         long elapsedNanos = work.elapsedNanos();
-        long rerunNanos = shape.rerunNanos();
+        long rerunNanos = cost.rerunNanos();
         long gainNanos = elapsedNanos - rerunNanos;
         boolean wasDearOnce =
                 spent.hasBuilt() || spent.totalNanos() - rerunNanos >= Math.max(LEAST_GAIN_NANOS, rerunNanos);
@@ -259,7 +259,7 @@ final class SampleAttempts implements AutoCloseable {
     /** Notes that the rows have shown the query to be biased. Its dashboard will ask again, so it needs a lane like any other. */
     void refused() {
         if (view != null) {
-            shape.finished(view.work().spent());
+            cost.finished(view.work().spent());
         }
     }
 
@@ -282,11 +282,11 @@ final class SampleAttempts implements AutoCloseable {
         boolean isHopeful = admission.crowd() > CROWD && lane != Lane.HUGE_BUILD && lane != Lane.HUGE_REPEAT;
         if (work.isWithinGrace()) {
             ShardWork.Spent spent = work.spent();
-            shape.finished(spent);
+            cost.finished(spent);
             isHopeful |= spent.repeatNanos() < Math.max(spent.totalNanos(), work.elapsedNanos()) / 2;
             purpose = Purpose.ANSWER;
         } else if (work.terms().mayBuild()) {
-            shape.stopped(work.elapsedNanos());
+            cost.stopped(work.elapsedNanos());
         } else {
             // A shard has found that it could not refresh what it kept.
             isHopeful = true;
@@ -300,7 +300,7 @@ final class SampleAttempts implements AutoCloseable {
     /** Notes that the statement was cancelled, perhaps because the attempt under way took too long. */
     void cancelled() {
         if (view != null && view.work().terms().mayBuild()) {
-            shape.stopped(view.work().elapsedNanos());
+            cost.stopped(view.work().elapsedNanos());
         }
     }
 
@@ -308,7 +308,7 @@ final class SampleAttempts implements AutoCloseable {
     @Override
     public void close() {
         if (view != null && purpose == Purpose.REFRESH) {
-            shape.reran(view.work().spent().totalNanos());
+            cost.reran(view.work().spent().totalNanos());
         }
         view = null;
         if (turn != null) {
@@ -317,11 +317,11 @@ final class SampleAttempts implements AutoCloseable {
         }
         if (isFirstOfFamily) {
             isFirstOfFamily = false;
-            shape.endFirstBuild();
+            cost.endFirstBuild();
         }
         if (isBuilder) {
             isBuilder = false;
-            admission.builds().end(shape);
+            admission.builds().end(cost);
         }
     }
 }

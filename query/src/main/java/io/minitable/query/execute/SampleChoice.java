@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
@@ -18,13 +17,10 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,23 +28,12 @@ import java.util.stream.LongStream;
 
 /**
  * Chooses between samples of rows and samples by site. The {@link SitePlanner} proposes forms of a query, and the first that is not refused
- * answers it. So a table of twelve hosts, of which none is sampled, still has them counted in its rows. Any thread may call.
+ * answers it. So a table of twelve hosts, of which none is sampled, still has them counted in its rows.
  */
 final class SampleChoice {
-    /** A refusal can cost as much as an answer, so a panel does not ask for it again at once. */
-    private static final Duration REFUSALS_LAST = Duration.ofMinutes(1);
-
-    private static final int MAX_REFUSALS = 50_000;
     private static final int FIRST_ROWS = 20;
 
-    private final Set<Attempt> refusedOnRows = Collections.newSetFromMap(CacheBuilder.newBuilder()
-            .maximumSize(MAX_REFUSALS)
-            .expireAfterWrite(REFUSALS_LAST)
-            .<Attempt, Boolean>build()
-            .asMap());
-
-    /** It only changes the order in which forms are tried, so shapes may share a hash. */
-    private record Attempt(int shapeHash, ReadSettings settings) {}
+    private SampleChoice() {}
 
     /** The samples of a query's tables that its settings allow. */
     record Offer(List<Table.Stored> tables, ReadSettings settings, Catalog catalog, Dimensions dimensions)
@@ -97,9 +82,9 @@ final class SampleChoice {
     }
 
     /** A gateway may hear of a sample that another has made only as it reads the table's watermark. It then chooses again. */
-    static Answer amongLatest(BoundQuery query, Supplier<Catalog> catalog, Supplier<Answer> choice) {
+    static Answer amongLatest(PanelQuery query, Supplier<Catalog> catalog, Supplier<Answer> choice) {
         Catalog known = catalog.get();
-        Function<Catalog, List<?>> sitesIn = version -> Origins.storedTables(Trees.scans(query.relation())).stream()
+        Function<Catalog, List<?>> sitesIn = version -> Origins.storedTables(query.scans()).stream()
                 .map(table -> version.table(table.id())
                         .map(each -> each.descriptor().getSiteSamplesList())
                         .orElse(List.of()))
@@ -122,8 +107,8 @@ final class SampleChoice {
     }
 
     /** The answer to the first form that has one. If none has, it fails as the first did that was refused. */
-    Answer answer(BoundQuery query, int shapeHash, Offer offer, Function<BoundQuery, Answer> runner) {
-        return first(query, shapeHash, offer, form -> {
+    static Answer answer(PanelQuery query, Offer offer, Function<PanelQuery, Answer> runner) {
+        return first(query, offer, form -> {
             Answer answer = runner.apply(form);
             if (form.equals(query) || !isMostlyUnsampled(answer)) {
                 return answer;
@@ -134,56 +119,56 @@ final class SampleChoice {
     }
 
     /** The result for the first form that has one. Each is planned when its turn comes, and several may come out the same. */
-    <T> T first(BoundQuery query, int shapeHash, Offer offer, Function<BoundQuery, T> runner) {
+    static <T> T first(PanelQuery query, Offer offer, Function<PanelQuery, T> runner) {
+        BoundQuery bound = query.bound();
         if (Rate.WHOLE.equals(offer.settings.sample())) {
             // Any sample of 100% is the table, so the query need not change.
             Relation whole = Trees.rewrite(
-                    query.relation(),
+                    bound.relation(),
                     operator -> operator instanceof Scan scan && scan.table() instanceof Table.Stored table
                             ? scan.sampledBy(Iterables.getLast(offer.samplingsOf(table), Sampling.ROWS))
                             : operator);
-            return runner.apply(new BoundQuery(whole, query.parameterTypes(), query.variables()));
+            return runner.apply(query.inForm(new BoundQuery(whole, bound.parameterTypes(), bound.variables())));
         }
-        Function<Extent, BoundQuery> planned = extent -> {
-            Variables variables = query.variables().copy();
-            return SitePlanner.plan(query.relation(), variables, offer, extent)
-                    .map(relation -> new BoundQuery(relation, query.parameterTypes(), variables))
+        Function<Extent, PanelQuery> planned = extent -> {
+            Variables variables = bound.variables().copy();
+            return SitePlanner.plan(bound.relation(), variables, offer, extent)
+                    .map(relation -> query.inForm(new BoundQuery(relation, bound.parameterTypes(), variables)))
                     .orElse(query);
         };
-        BoundQuery mixed = planned.apply(Extent.WHERE_BETTER);
+        PanelQuery mixed = planned.apply(Extent.WHERE_BETTER);
         if (offer.settings.auto() != null) {
             // Its trials measure each form's error. A list that lacks most sites would be refused.
             return inTurn(List.of(() -> mixed, () -> planned.apply(Extent.WHOLE_AGGREGATIONS), () -> query), runner);
         }
         // Rows add up amounts better, where they are not refused. But they would extrapolate a distinct count instead.
-        var attempt = new Attempt(shapeHash, offer.settings);
         if (!mixed.equals(query)
-                && SitePlanner.weighsSites(mixed.relation())
+                && SitePlanner.weighsSites(mixed.bound().relation())
                 && !offer.lacksRows()
-                && !refusedOnRows.contains(attempt)
+                && !query.panel().wasRefusedOnRows(offer.settings)
                 && !Trees.containsScalar(
-                        query.relation(), part -> part instanceof Aggregate figure && figure.distinct())) {
+                        bound.relation(), part -> part instanceof Aggregate figure && figure.distinct())) {
             try {
                 return runner.apply(query);
             } catch (MinitableException failure) {
                 requireAnotherMayDo(failure);
-                refusedOnRows.add(attempt);
+                query.panel().noteRefusedOnRows(offer.settings);
             }
         }
         return inTurn(List.of(() -> mixed, () -> query, () -> planned.apply(Extent.LISTINGS_TOO)), runner);
     }
 
-    private static <T> T inTurn(List<Supplier<BoundQuery>> forms, Function<BoundQuery, T> runner) {
+    private static <T> T inTurn(List<Supplier<PanelQuery>> forms, Function<PanelQuery, T> runner) {
         Map<Relation, MinitableException> failures = new LinkedHashMap<>();
-        for (Supplier<BoundQuery> form : forms) {
-            BoundQuery query = form.get();
+        for (Supplier<PanelQuery> form : forms) {
+            PanelQuery query = form.get();
             try {
-                if (!failures.containsKey(query.relation())) {
+                if (!failures.containsKey(query.bound().relation())) {
                     return runner.apply(query);
                 }
             } catch (MinitableException failure) {
                 requireAnotherMayDo(failure);
-                failures.put(query.relation(), failure);
+                failures.put(query.bound().relation(), failure);
             }
         }
         throw failures.values().stream()

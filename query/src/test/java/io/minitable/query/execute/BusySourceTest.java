@@ -2,7 +2,6 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Ticker;
 import io.minitable.core.Rate;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.scheduling.Requester;
@@ -21,7 +20,7 @@ class BusySourceTest extends OnCrawlTables {
         }
 
         @Override
-        public Answer sample(BoundQuery query, QueryContext context) {
+        public Answer sample(PanelQuery query, QueryContext context) {
             throw new UnsupportedOperationException("sample");
         }
 
@@ -51,13 +50,8 @@ class BusySourceTest extends OnCrawlTables {
                 new ReadSettings.Auto(rate, null));
         var context =
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
-        var automatic = new AutomaticRate(
-                new BusyCluster(),
-                new RateChoices(Ticker.systemTicker()),
-                query,
-                QueryShape.of(query.relation()).shape(),
-                List.of(rate),
-                context);
+        var automatic =
+                new AutomaticRate(new BusyCluster(), LocalTables.newPanels().recognize(query), List.of(rate), context);
 
         assertThatThrownBy(automatic::answer).hasMessage("sample");
     }

@@ -2,7 +2,6 @@ package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ticker;
 import io.minitable.core.Rate;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.scheduling.Requester;
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 record LocalAutomaticRate(
         LocalTables tables,
         List<Rate> rates,
-        RateChoices choices,
+        Panels panels,
         @Nullable Supplier<Answer> exactRead) implements AutomaticRate.Reads {
     static final Rate MAX_ERROR = Rate.parse("5%");
 
     LocalAutomaticRate(LocalTables tables, List<Rate> rates) {
-        this(tables, rates, new RateChoices(Ticker.systemTicker()), null);
+        this(tables, rates, LocalTables.newPanels(), null);
     }
 
     /** The caller closes the answer. */
@@ -41,9 +40,7 @@ record LocalAutomaticRate(
                 new ReadSettings.Auto(MAX_ERROR, exactRead == null ? rates.getLast() : null));
         var context =
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
-        return new AutomaticRate(
-                        this, choices, query, QueryShape.of(query.relation()).shape(), rates, context)
-                .answer();
+        return new AutomaticRate(this, panels.recognize(query), rates, context).answer();
     }
 
     @Override
@@ -52,8 +49,8 @@ record LocalAutomaticRate(
     }
 
     @Override
-    public Answer sample(BoundQuery query, QueryContext context) {
-        return tables.open(query, context.settings());
+    public Answer sample(PanelQuery query, QueryContext context) {
+        return tables.open(query.bound(), context.settings());
     }
 
     @Override

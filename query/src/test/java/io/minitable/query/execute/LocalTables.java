@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -203,9 +204,9 @@ final class LocalTables implements AutoCloseable {
     private List<List<@Nullable Object>> chosen(String sql, String rate, UnaryOperator<BoundQuery> asked) {
         BoundQuery bound = bind(sql);
         SampleChoice.Offer offer = offerFor(bound, rate);
-        return new SampleChoice().first(bound, 0, offer, form -> {
-            PreparedQuery query =
-                    PreparedQuery.of(asked.apply(form), offer.settings(), offer.catalog(), dimensions, testsAddends);
+        return SampleChoice.first(newPanels().recognize(bound), offer, form -> {
+            PreparedQuery query = PreparedQuery.of(
+                    asked.apply(form.bound()), offer.settings(), offer.catalog(), dimensions, testsAddends);
             if (query.origins().rates().keySet().stream()
                     .anyMatch(table -> !offer.samplingsOf(table).contains(table.by()))) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error("there is no such sample");
@@ -217,6 +218,10 @@ final class LocalTables implements AutoCloseable {
                     .collect(joining(" "));
             return run(surveyed(query, 2), 2);
         });
+    }
+
+    static Panels newPanels() {
+        return new Panels(32 << 20, Ticker.systemTicker());
     }
 
     /** As a change to some other table does. */
@@ -264,21 +269,20 @@ final class LocalTables implements AutoCloseable {
     }
 
     /** As {@link #surveyed}, by way of a gateway's kept plans. */
-    PreparedQuery surveyed(PlanCache plans, String sql, String rate) {
+    PreparedQuery surveyed(Panels plans, String sql, String rate) {
         if (testsAddends) {
             return surveyed(sql, rate, 2);
         }
         return surveyed(prepare(plans, sql, rate), 2);
     }
 
-    PreparedQuery prepare(PlanCache plans, String sql, String rate) {
-        BoundQuery bound = bind(sql);
-        return plans.prepare(
-                bound,
-                QueryShape.of(bound.relation()),
-                ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
-                new Catalog(catalog.build()),
-                dimensions);
+    PreparedQuery prepare(Panels plans, String sql, String rate) {
+        return new Preparer(new SimpleMeterRegistry())
+                .prepare(
+                        plans.recognize(bind(sql)),
+                        ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
+                        new Catalog(catalog.build()),
+                        dimensions);
     }
 
     /** With the tails and surveys that its bounds ask for. */

@@ -53,7 +53,7 @@ class SameAsSourceTest {
     private LiveShards shards;
 
     private final RandomGenerator random = new SplittableRandom(SEED);
-    private final PlanCache plans = new PlanCache(64 << 20, new SimpleMeterRegistry());
+    private final Panels plans = LocalTables.newPanels();
     private final List<String> faults = new ArrayList<>();
     private Rounds rounds;
 

@@ -18,7 +18,7 @@ class SlowSourceTest extends OnNumbers {
             "SELECT count(*) FROM numbers WHERE copy % 1000 = 7",
             "SELECT id FROM numbers WHERE copy % 1000 = 7 LIMIT 500");
 
-    private final RateChoices choices = new RateChoices(new Ticker() {
+    private final Panels panels = new Panels(1 << 20, new Ticker() {
         @Override
         public long read() {
             return LIMIT.multipliedBy(slowScans).toNanos();
@@ -28,7 +28,7 @@ class SlowSourceTest extends OnNumbers {
     private int slowScans;
 
     private void assertRefusedAsSlow(String panel) {
-        var automatic = new LocalAutomaticRate(tables, List.of(Rate.parse("10%")), choices, () -> {
+        var automatic = new LocalAutomaticRate(tables, List.of(Rate.parse("10%")), panels, () -> {
             slowScans++;
             throw new Freshness.Outlasted(LIMIT.toMillis(), LIMIT);
         });
@@ -44,7 +44,7 @@ class SlowSourceTest extends OnNumbers {
         var automatic = new LocalAutomaticRate(
                 tables,
                 List.of(Rate.parse("10%")),
-                choices,
+                panels,
                 () -> tables.open(tables.bind(panel), ReadSettings.DEFAULTS));
         try (Answer answer = automatic.answer(panel)) {
             assertThat(tables.rowsOf(answer)).containsExactlyInAnyOrderElementsOf(tables.run(panel, null, 1));

@@ -3,7 +3,6 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.minitable.core.Rate;
 import io.minitable.query.execute.SourceBackoff.Cause;
 import java.time.Duration;
 import java.util.List;
@@ -11,9 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SourceBackoffTest {
-    private static final RateChoices.Key PANEL = new RateChoices.Key(
-            1, false, List.of(), new ReadSettings.Auto(Rate.parse("5%"), null), false, Duration.ofSeconds(10));
-
     private long seconds;
 
     private final SourceBackoff backoff = new SourceBackoff(new Ticker() {
@@ -24,7 +20,7 @@ class SourceBackoffTest {
     });
 
     private SourceBackoff.Attempt scan() {
-        SourceBackoff.Attempt attempt = backoff.new Attempt(PANEL);
+        SourceBackoff.Attempt attempt = backoff.new Attempt();
         attempt.beginsToScan();
         return attempt;
     }
@@ -39,7 +35,7 @@ class SourceBackoffTest {
 
     private long waitOut() {
         long since = seconds;
-        while (backoff.pauseOf(PANEL).isPresent()) {
+        while (backoff.pause().isPresent()) {
             seconds++;
         }
         return seconds - since;
@@ -58,7 +54,7 @@ class SourceBackoffTest {
         together.forEach(attempt -> attempt.failed(Cause.TOO_SLOW, Duration.ZERO));
 
         SourceBackoff.Attempt _ = scan();
-        assertThat(backoff.pauseOf(PANEL)).isEmpty();
+        assertThat(backoff.pause()).isEmpty();
     }
 
     @Test
@@ -66,10 +62,10 @@ class SourceBackoffTest {
         assertThat(Stream.generate(this::pauseAfterASlowRead).limit(2)).endsWith(40L);
 
         SourceBackoff.Attempt trial = scan();
-        assertThat(backoff.pauseOf(PANEL)).contains(Cause.TOO_SLOW);
+        assertThat(backoff.pause()).contains(Cause.TOO_SLOW);
         trial.succeeded();
 
-        assertThat(backoff.pauseOf(PANEL)).isEmpty();
+        assertThat(backoff.pause()).isEmpty();
         assertThat(pauseAfterASlowRead()).isZero();
     }
 

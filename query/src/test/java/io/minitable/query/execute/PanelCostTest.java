@@ -5,30 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Rate;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.scheduling.Lane;
+import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Variables;
 import io.minitable.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ShapeCostsTest {
+class PanelCostTest {
     private static final Instant NOW = Instant.parse("2027-01-08T12:00:00Z");
     private static final Rate RATE = Rate.parse("1%");
 
-    private final ShapeCosts costs = new ShapeCosts();
+    private final Panels panels = LocalTables.newPanels();
 
-    private ShapeCosts.Shape panel(String value, Instant end, Duration window) {
+    private PanelCost panel(String value, Instant end, Duration window) {
         List<Scalar> arguments = List.of(
                 Constant.text(value),
                 new Constant(end.minus(window), SqlType.TIMESTAMPTZ),
                 new Constant(end, SqlType.TIMESTAMPTZ));
-        return costs.of(QueryShape.of(new Values(List.of(), List.of(arguments))).shape(), RATE);
+        return panels.recognize(new BoundQuery(new Values(List.of(), List.of(arguments)), List.of(), new Variables()))
+                .costAt(RATE);
     }
 
-    private ShapeCosts.Shape panel(String value) {
+    private PanelCost panel(String value) {
         return panel(value, NOW, Duration.ofHours(1));
     }
 
@@ -86,7 +89,7 @@ class ShapeCostsTest {
 
     @Test
     void oneRebuildIsForgivenAndTwoInARowAreNot() {
-        ShapeCosts.Shape shape = panel("en");
+        PanelCost shape = panel("en");
         shape.finished(repeat(2));
 
         shape.finished(build(500));

@@ -1,8 +1,5 @@
 package io.minitable.query.execute;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.estimate.Findings;
@@ -11,38 +8,28 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@linkplain GenericPlan generic plans} of the sample queries that a gateway is asked again and again. Any thread may call.
+ * Prepares queries of samples, from the {@linkplain GenericPlan generic plans} that their {@linkplain Panel panels} keep where it can. Any thread may call.
  *
  * <p>Nothing is ever invalidated. The key has all that planning reads: the bound tree, in which tables, views, rights and the time zone
  * have had their effect; the settings; which tables have samples; and which are small enough to be read whole. So a plan outlasts the changes
  * to other tables, and holds no catalog.
  */
-final class PlanCache {
+final class Preparer {
     /** About what the key and the stages of a plan take, for each part of the bound expressions and each column of a scan. */
     private static final int BYTES_A_PART = 600;
 
     private static final int ENTRY_BYTES = 4 << 10;
-
-    private static final int SEEN_SLOTS = 1 << 16;
-
-    private final long maxPlanBytes;
-    private final Cache<Key, Optional<GenericPlan>> plans;
-
-    /** The hashes of recent keys. A shape is planned generically when it comes a second time, since most never do. */
-    private final AtomicIntegerArray seen = new AtomicIntegerArray(SEEN_SLOTS);
 
     private final Counter kept;
     private final Counter made;
@@ -51,7 +38,7 @@ final class PlanCache {
      * @param dimensions the tables that may be read whole, smallest first
      * @param fewValues what surveys have found; null before they have run
      */
-    private record Key(
+    record Key(
             QueryShape shape,
             ReadSettings settings,
             Set<Long> sampledIds,
@@ -72,13 +59,7 @@ final class PlanCache {
         }
     }
 
-    PlanCache(long maxBytes, MeterRegistry meters) {
-        this.maxPlanBytes = maxBytes / 16;
-        this.plans = CacheBuilder.newBuilder()
-                .maximumWeight(maxBytes)
-                .<Key, Optional<GenericPlan>>weigher((key, _) -> Ints.saturatedCast(key.bytes()))
-                .expireAfterAccess(Duration.ofMinutes(30))
-                .build();
+    Preparer(MeterRegistry meters) {
         this.kept = counter("kept", meters);
         this.made = counter("made", meters);
     }
@@ -90,19 +71,15 @@ final class PlanCache {
                 .register(meters);
     }
 
-    /** As {@link PreparedQuery#of}, for a query of this shape. */
-    PreparedQuery prepare(
-            BoundQuery bound,
-            QueryShape.Instance query,
-            ReadSettings settings,
-            Catalog catalog,
-            Dimensions dimensions) {
-        if (query.shape().scans().stream().anyMatch(scan -> scan.table() instanceof Table.Virtual)) {
+    /** As {@link PreparedQuery#of}. */
+    PreparedQuery prepare(PanelQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions) {
+        BoundQuery bound = query.bound();
+        if (query.scans().stream().anyMatch(scan -> scan.table() instanceof Table.Virtual)) {
             // A virtual table belongs to its session.
             return PreparedQuery.of(bound, settings, catalog, dimensions, false);
         }
-        Set<Long> sampledIds = Origins.sampledIds(query.shape().scans(), catalog);
-        List<Table.Stored> sampled = Origins.storedTables(query.shape().scans()).stream()
+        Set<Long> sampledIds = Origins.sampledIds(query.scans(), catalog);
+        List<Table.Stored> sampled = Origins.storedTables(query.scans()).stream()
                 .filter(table -> sampledIds.contains(table.id()))
                 .toList();
         List<Table.Stored> small = sampled.stream()
@@ -111,16 +88,23 @@ final class PlanCache {
                                 (Table.Stored table) -> dimensions.rowsOf(table).orElseThrow())
                         .thenComparing(Table.Stored::name))
                 .toList();
-        Function<QueryShape.Instance, Key> keys = each -> new Key(each.shape(), settings, sampledIds, small, null);
+        ReadSettings planned = settings.forPlanning();
         // If the planner has made use of some filter's value, each set of filters gets a plan of its own.
-        QueryShape.Instance shared = query.withoutFilters();
-        Optional<GenericPlan> ofAll = plans.getIfPresent(keys.apply(shared));
-        QueryShape.Instance chosen =
-                (ofAll == null || ofAll.map(GenericPlan::plan).isPresent()) ? shared : query;
-        return prepare(keys.apply(chosen), bound, chosen.literals(), Findings.NONE);
+        QueryShape.Instance unfiltered = query.instance().withoutFilters();
+        Panel shared = query.panelOf(unfiltered.shape());
+        var sharedKey = new Key(unfiltered.shape(), planned, sampledIds, small, null);
+        Panel.KeptPlan ofAll = shared.planFor(sharedKey);
+        return (ofAll == null || ofAll.plan().map(GenericPlan::plan).isPresent())
+                ? prepare(shared, sharedKey, bound, unfiltered.literals(), Findings.NONE)
+                : prepare(
+                        query.panel(),
+                        new Key(query.shape(), planned, sampledIds, small, null),
+                        bound,
+                        query.instance().literals(),
+                        Findings.NONE);
     }
 
-    private PreparedQuery prepare(Key key, BoundQuery bound, Literals literals, Findings findings) {
+    private PreparedQuery prepare(Panel panel, Key key, BoundQuery bound, Literals literals, Findings findings) {
         BiFunction<Relation, Findings, PreparedQuery> anew = (relation, known) -> PreparedQuery.of(
                 new BoundQuery(
                         relation, bound.parameterTypes(), bound.variables().copy()),
@@ -135,35 +119,29 @@ final class PlanCache {
                         && found.histograms().isEmpty()
                         && found.rowSamples().isEmpty()
                 ? prepare(
+                        panel,
                         new Key(key.shape, key.settings, key.sampledIds, key.dimensions, Map.copyOf(found.fewValues())),
                         bound,
                         literals,
                         found)
                 : anew.apply(bound.relation(), found);
 
-        Optional<GenericPlan> known = plans.getIfPresent(key);
-        if (known != null && known.isPresent()) {
+        Panel.KeptPlan known = panel.planFor(key);
+        if (known != null && known.plan().isPresent()) {
             kept.increment();
-            return known.get().with(literals, informer);
+            return known.plan().get().with(literals, informer);
         }
         made.increment();
         PreparedQuery fresh = anew.apply(bound.relation(), findings);
-        int hash = key.hashCode();
-        if (known == null
-                && seen.getAndSet((hash ^ hash >>> 16) & (SEEN_SLOTS - 1), hash) == hash
-                && key.bytes() <= maxPlanBytes) {
+        if (known == null && panel.notePlanned(key)) {
             Optional<GenericPlan> generic =
                     GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, literals);
-            plans.put(key, generic);
+            panel.keep(new Panel.KeptPlan(key, generic));
             if (generic.isPresent()) {
                 return generic.get().with(literals, informer);
             }
         }
         return new PreparedQuery(
                 fresh.estimates(), fresh.digits(), fresh.forPlans(), fresh.origins(), fresh.columns(), informer);
-    }
-
-    long size() {
-        return plans.size();
     }
 }

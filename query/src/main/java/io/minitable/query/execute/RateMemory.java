@@ -1,46 +1,33 @@
 package io.minitable.query.execute;
 
 import com.google.common.base.Ticker;
-import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a gateway's {@link AutomaticRate} has learnt from earlier queries: which read to try first. It holds no precision, so no answer can
- * pass on the strength of another. Any thread may call.
+ * What the {@link AutomaticRate} has learnt of one {@link Panel} under one set of {@link Terms}: which read to try first. It holds no precision,
+ * so no answer can pass on the strength of another. Any thread may call.
  */
-final class RateChoices {
-    private static final int MAX_SHAPES = 50_000;
+final class RateMemory {
+    private static final Duration CHOICES_LAST = Duration.ofMinutes(30);
 
     /** A smaller sample is tried again only if its error should be this far within the limit, so that a panel does not flap. */
     private static final double ROOM_TO_STEP_DOWN = 0.75;
 
-    private final Map<Key, Choice> choices = CacheBuilder.newBuilder()
-            .maximumSize(MAX_SHAPES)
-            .expireAfterWrite(Duration.ofMinutes(30))
-            .<Key, Choice>build()
-            .asMap();
+    private final Ticker ticker;
     private final SourceBackoff source;
+    private @Nullable Choice choice;
+    private long chosenNanos;
 
     /**
-     * A {@link QueryShape} or its {@linkplain QueryShape#kin kin}, by hash, and the settings that bear on a choice.
+     * The settings that bear on a choice.
      *
      * @param rates to choose among, smallest first
      */
-    record Key(
-            int hash,
-            boolean isKin,
-            List<Rate> rates,
-            ReadSettings.Auto auto,
-            boolean allowLargeScans,
-            Duration timeForSource) {
-        Key ofKin(int kin) {
-            return new Key(kin, true, rates, auto, allowLargeScans, timeForSource);
-        }
-    }
+    record Terms(List<Rate> rates, ReadSettings.Auto auto, boolean allowLargeScans, Duration timeForSource) {}
 
     /** What has answered a query last. */
     enum Answerer {
@@ -55,18 +42,20 @@ final class RateChoices {
     /** @param rate the sample to try first */
     record Choice(Rate rate, Answerer answerer) {}
 
-    RateChoices(Ticker ticker) {
+    RateMemory(Ticker ticker) {
+        this.ticker = ticker;
         this.source = new SourceBackoff(ticker);
     }
 
-    Optional<Choice> of(Key key) {
-        return Optional.ofNullable(choices.get(key));
+    synchronized Optional<Choice> choice() {
+        return Optional.ofNullable(choice).filter(_ -> ticker.read() - chosenNanos < CHOICES_LAST.toNanos());
     }
 
     /** A choice that stays the same is not renewed, so that the smaller samples are tried again in time. */
-    void keep(Key key, Choice choice) {
-        if (!choice.equals(choices.get(key))) {
-            choices.put(key, choice);
+    synchronized void keep(Choice made) {
+        if (!choice().equals(Optional.of(made))) {
+            choice = made;
+            chosenNanos = ticker.read();
         }
     }
 

@@ -10,7 +10,7 @@ import io.minitable.sql.rewrite.Numbers;
 import java.util.Optional;
 
 /** Why an attempt at a query has failed, if another may do better. {@link QueryRun} has the remedy for each. */
-enum Setback {
+enum RetryCause {
     /** The servers that held the query's own snapshot of the source have restarted. */
     SNAPSHOT_LOST(1),
     /** A sum of floats is infinite. That is no error if one of its values is. */
@@ -30,7 +30,7 @@ enum Setback {
 
     private final int maxRetries;
 
-    Setback(int maxRetries) {
+    RetryCause(int maxRetries) {
         this.maxRetries = maxRetries;
     }
 
@@ -39,7 +39,7 @@ enum Setback {
     }
 
     /** Empty if the failure is the query's result. */
-    static Optional<Setback> of(MinitableException failure) {
+    static Optional<RetryCause> of(MinitableException failure) {
         return Optional.ofNullable(
                 switch (failure) {
                     case SourceChanged _ -> SOURCE_CHANGED;

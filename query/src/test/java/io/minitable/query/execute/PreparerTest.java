@@ -2,7 +2,7 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import com.google.common.base.Ticker;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.planner.JoinedPlan;
@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept plans against fresh ones. {@code -Dqueries=2000} runs more. */
-class PlanCacheTest {
+class PreparerTest {
     /** {@code <} and {@code >} in quotes stand for the ends of a window, and {@code ?} for any value. */
     private static final List<String> FILTERS = List.of(
             "fetched BETWEEN '<' AND '>'",
@@ -66,7 +66,7 @@ class PlanCacheTest {
     @AutoClose
     private static LocalTables tables;
 
-    private final PlanCache plans = new PlanCache(4 << 20, new SimpleMeterRegistry());
+    private final Panels plans = new Panels(4 << 20, Ticker.systemTicker());
 
     @BeforeAll
     static void load(@TempDir Path directory) {
@@ -185,7 +185,7 @@ class PlanCacheTest {
                     .isNotNull();
         }
 
-        assertThat(plans.size()).isBetween(100L, 500L);
+        assertThat(plans.all().stream().mapToLong(Panel::keptPlans).sum()).isBetween(100L, 500L);
     }
 
     @Test
@@ -202,7 +202,7 @@ class PlanCacheTest {
     @ValueSource(strings = {"second-corpus", "third-corpus"})
     void aPanelsPlanServesFiltersThatNobodyHasUsedAndEqualsTheirOwn(String name, @TempDir Path directory)
             throws IOException {
-        var roomy = new PlanCache(256 << 20, new SimpleMeterRegistry());
+        var roomy = new Panels(256 << 20, Ticker.systemTicker());
         Function<PreparedQuery, Object> planned = query -> List.of(
                 query.joinedPlan(1).orElseGet(() -> new JoinedPlan(query.plan(1L))),
                 query.estimates().conclusions());
@@ -214,8 +214,8 @@ class PlanCacheTest {
                     PreparedQuery query = corpus.surveyed(roomy, sql, "50%");
                     assertThat(planned.apply(query))
                             .as(panel)
-                            .isEqualTo(planned.apply(
-                                    corpus.surveyed(new PlanCache(0, new SimpleMeterRegistry()), sql, "50%")));
+                            .isEqualTo(
+                                    planned.apply(corpus.surveyed(new Panels(0, Ticker.systemTicker()), sql, "50%")));
                     if (query.reused() == null || !query.reused().hasPlan()) {
                         plannedAgain.add(panel);
                     }

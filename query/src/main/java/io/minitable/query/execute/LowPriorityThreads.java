@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Threads of a low priority, to which a session hands its dear work. Its own thread could be lowered, but never raised again. */
-record Background(Executor threads) {
+record LowPriorityThreads(Executor threads) {
     /** Blocks until the work has ended, which sees to its own cancellation. It counts on the caller's {@link WorkClock}. */
     <T> T call(Supplier<T> work) {
         var workNanos = new AtomicLong();
