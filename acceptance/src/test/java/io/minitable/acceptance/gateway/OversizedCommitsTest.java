@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +36,17 @@ class OversizedCommitsTest {
         }
 
         assertThat(CLUSTER.value("SELECT count(*) FROM t")).isEqualTo(rows);
+    }
+
+    @Test
+    void withAtomicOffAReloadIsStillOneCommitUnlessItIsTooLargeForOne() throws Exception {
+        CLUSTER.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t (id text PRIMARY KEY) WITH (tablet_splits = '{m}')");
+        CLUSTER.execute(
+                "SET minitable.atomic = off", "BEGIN", "TRUNCATE t", "INSERT INTO t VALUES ('a'), ('z')", "COMMIT");
+        assertThat(CLUSTER.value("SELECT count(*) || ' ' || count(DISTINCT _commit_ts) FROM t"))
+                .isEqualTo("2 1");
+
+        CLUSTER.execute("SET minitable.atomic = off", "BEGIN", "TRUNCATE t", "INSERT INTO t " + MANY, "COMMIT");
+        assertThat(CLUSTER.value("SELECT count(*) FROM t")).isEqualTo("60000");
     }
 }

@@ -101,13 +101,33 @@ public final class BlockCommit {
 
     private long write(Catalog now) {
         boolean isOneCommand = due.isEmpty() && steps.size() == 1;
-        if ((isOneCommand || !context.session().transaction().commitsAtomically())
-                && RowByRowCommit.takes(steps, due)) {
-            RowByRowCommit.run(
-                    context, TableChange.of(steps, now, context), due.stream().findFirst());
-            return 0;
+        boolean mayGoRowByRow =
+                (isOneCommand || !context.session().transaction().commitsAtomically())
+                        && RowByRowCommit.takes(steps, due);
+        if (!mayGoRowByRow) {
+            return writeAtomically(now);
         }
-        if (!Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version())) {
+        // Only an atomic commit gives a reload's rows a time that no watermark has passed without them.
+        if (hasAtomicCommits() && !due.isEmpty() && steps.stream().anyMatch(Step::erases)) {
+            try {
+                return writeAtomically(now);
+            } catch (MinitableException failure) {
+                if (!failure.is(SqlState.TOO_MANY_LOCKS)) {
+                    throw failure;
+                }
+            }
+        }
+        RowByRowCommit.run(
+                context, TableChange.of(steps, now, context), due.stream().findFirst());
+        return 0;
+    }
+
+    private boolean hasAtomicCommits() {
+        return Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version());
+    }
+
+    private long writeAtomically(Catalog now) {
+        if (!hasAtomicCommits()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "until the upgrade is finished, a block can change only one table, and delete none of its rows",
                     "Nothing was written. CALL minitable.finish_upgrade(), or use autocommit.");
