@@ -54,6 +54,20 @@ final class EditStream {
         return edits;
     }
 
+    /** Churns from the start, for servers that keep no rows. */
+    void skipFirstPages() {
+        pages = firstPages;
+    }
+
+    /** That of a page which has been written. */
+    String anyUrl() {
+        return site(random.nextInt(pages)).url();
+    }
+
+    private Crawl.Site site(int page) {
+        return crawl.site((long) page * sessions + session);
+    }
+
     private int newPage() {
         if (pages == versions.length) {
             versions = Arrays.copyOf(versions, pages + pages / 2 + 1);
@@ -70,7 +84,7 @@ final class EditStream {
     }
 
     private Edit edit(int page, int dice) {
-        Crawl.Site site = crawl.site((long) page * sessions + session);
+        Crawl.Site site = site(page);
         if (dice >= 85) {
             versions[page] = ABSENT;
             return new Edit.Delete(site.url());

@@ -7,7 +7,6 @@ import io.minitable.core.Key;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
-import io.minitable.replication.consensus.Session;
 import io.minitable.rpc.Futures;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.run.Target;
@@ -20,15 +19,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/** A local cluster of three tablet servers and two sample servers, written to through the Java client. */
+/** A local cluster, written to through the Java client. */
 final class MinitableContender implements Sampler {
-    private static final int TABLETS = 100;
-
     /** The JVM adds to its total of allocations only at a collection. */
     private static final Map<String, Pattern> COUNTS = Map.of(
             "bytes allocated", Pattern.compile("jvm_gc_memory_allocated_bytes_total|jvm_memory_used_bytes.*Eden"),
@@ -36,11 +34,14 @@ final class MinitableContender implements Sampler {
 
     private final LocalCluster cluster;
     private final Target target;
+    private final List<Table> tables = new ArrayList<>();
+    private final int tablets;
     private final boolean bySite;
 
-    MinitableContender(Path dir, int basePort, Map<String, String> settings, boolean bySite) throws IOException {
+    MinitableContender(Path dir, Layout layout, int tablets, boolean bySite) throws IOException {
+        this.tablets = tablets;
         this.bySite = bySite;
-        cluster = LocalCluster.define(dir, new Layout(basePort, 3, 2, settings));
+        cluster = LocalCluster.define(dir, layout);
         target = Target.of(cluster);
     }
 
@@ -51,7 +52,7 @@ final class MinitableContender implements Sampler {
             Sql.execute(
                     connection,
                     "CREATE TABLE docs (%s) WITH (tablet_splits = '{%s}')"
-                            .formatted(Crawl.COLUMNS, String.join(",", crawl.splitKeys(TABLETS))));
+                            .formatted(Crawl.COLUMNS, String.join(",", crawl.splitKeys(tablets))));
             if (bySite) {
                 Sql.execute(connection, "ALTER TABLE docs ADD " + Crawl.SITE_COLUMN);
                 Sql.execute(connection, "CALL minitable.create_sample('docs', '1%')");
@@ -64,6 +65,7 @@ final class MinitableContender implements Sampler {
         // A client of its own, or the client would batch the sessions' writes together.
         MinitableClient client = target.newClient();
         Table table = client.table("docs");
+        tables.add(table);
         return new Session() {
             @Override
             public void write(List<Edit> edits) {
@@ -78,7 +80,12 @@ final class MinitableContender implements Sampler {
         };
     }
 
-    private static Write encode(Table table, Edit edit) {
+    /** Those of the sessions, in the order in which they were opened. */
+    List<Table> tables() {
+        return tables;
+    }
+
+    static Write encode(Table table, Edit edit) {
         Key key = table.key(edit.url());
         return switch (edit) {
             case Edit.Put put -> Write.put(key, Crawl.encode(put.row(), table.schema()));
@@ -108,7 +115,7 @@ final class MinitableContender implements Sampler {
         return counts;
     }
 
-    private Connection connect() throws SQLException {
+    Connection connect() throws SQLException {
         Connection connection = target.connect(Duration.ofMinutes(10));
         Sql.execute(connection, "SET minitable.allow_large_scans = on");
         return connection;

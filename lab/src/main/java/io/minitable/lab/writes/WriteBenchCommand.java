@@ -3,6 +3,7 @@ package io.minitable.lab.writes;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.core.SqlState;
+import io.minitable.node.local.Layout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Option;
         description =
                 "Measure the CPU cost of writes and the time of a backfill, beside PostgreSQL and Cassandra. Needs Linux.")
 public final class WriteBenchCommand implements Callable<Integer> {
+    private static final int TABLETS = 100;
     private static final int SPARE_CONNECTIONS = 20;
 
     @Option(
@@ -138,7 +140,8 @@ public final class WriteBenchCommand implements Callable<Integer> {
         if (!onlyPeers) {
             run(
                     "Minitable",
-                    new MinitableContender(scratch.resolve("minitable"), basePort, settings, bySite),
+                    new MinitableContender(
+                            scratch.resolve("minitable"), new Layout(basePort, 3, 2, settings), TABLETS, bySite),
                     List.of(scratch),
                     sampleCycles,
                     results);

@@ -55,7 +55,7 @@ final class WriteTrial implements AutoCloseable {
     Result run(int sampleCycles) throws IOException, SQLException, InterruptedException {
         Crawl crawl = new Crawl(plan.seed, plan.rows);
         contender.start(crawl);
-        writers.open(contender, crawl, plan);
+        writers.open(contender, crawl, plan.seed, plan.rows, plan.clients, plan.sessions);
         Sampler sampler = contender instanceof Sampler able ? able : null;
         Load batches = latency -> writers.write(plan.mutations, BATCH, latency);
         Load singles = latency -> writers.write(plan.singles, 1, latency);

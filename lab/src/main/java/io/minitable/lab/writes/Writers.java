@@ -25,13 +25,18 @@ final class Writers implements AutoCloseable {
     private final List<RandomGenerator> schedules = new ArrayList<>();
     private int waitingClients;
 
-    void open(Contender contender, Crawl crawl, WriteBenchCommand plan) throws SQLException {
-        waitingClients = plan.sessions;
-        for (int session = 0; session < plan.clients; session++) {
-            streams.add(new EditStream(crawl, plan.seed, session, plan.clients, plan.rows / plan.clients));
+    void open(Contender contender, Crawl crawl, long seed, int rows, int clients, int waiting) throws SQLException {
+        waitingClients = waiting;
+        for (int session = 0; session < clients; session++) {
+            streams.add(new EditStream(crawl, seed, session, clients, rows / clients));
             sessions.add(contender.openSession());
-            schedules.add(new SplittableRandom(~plan.seed + session));
+            schedules.add(new SplittableRandom(~seed + session));
         }
+    }
+
+    /** One for each client, in the order in which they were opened. */
+    List<EditStream> streams() {
+        return streams;
     }
 
     /** Writes at least this many mutations, and returns how many. */
