@@ -79,3 +79,12 @@ A home that is forced or rolled back can abort what it had committed. [Lost home
 `PartsModelTest` runs commits, single writes, late copies, lapses, splits and new rates against a map, with a second replica that is restarted and copied throughout. `PartsTest` has a case for each rule, and `PartUpkeepTest` runs the leader's timers on servers whose loops may not read their stores.
 
 Thirty rules were taken out of the code, one at a time. These tests caught 29. None failed when a split left its outcomes behind, which now has a case.
+
+## Many large commits at once
+
+The load of [400 million rows](where-the-time-goes.md) ran 120 `COPY`s of 100,000 rows at a time, over 160 tablets. One tablet server, on a machine that lost 40% of its cores to the host, kept its loop busy for 100 s.
+Commits timed out on it, and ten of twenty loaders failed. Each key was looked for in every part of its tablet, twice for a stage, and each look was a descent of a tree.
+
+`LockIndex` now finds a key's part by its hash. With 100 `COPY`s of 10,000 rows into one tablet, the tablet server's CPU fell from 87 s to 31, where `minitable.atomic = off` takes 16. These are single runs on crowded cores, with the compiler's work included.
+The index costs 16 bytes a locked key, so `tablet.lock_bytes` holds about a third fewer short keys. A filter for each part would be smaller, but would still be asked once for each part.
+Stages still have no admission of their own: each commit may have 8 MB on its way, and all of that gathers at the slowest server.

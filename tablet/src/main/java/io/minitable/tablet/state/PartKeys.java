@@ -9,7 +9,7 @@ import java.util.List;
 /** Some keys of a part, and their totals. Each key's note has the kind of its staged row, and the size of its change. */
 final class PartKeys {
     private static final int KIND_BITS = 2;
-    private static final int HEAP_BYTES_A_KEY = 16;
+    private static final int HEAP_BYTES_A_KEY = 16 + LockIndex.HEAP_BYTES_A_KEY;
 
     private final SortedKeys keys;
     private int stagedCount;

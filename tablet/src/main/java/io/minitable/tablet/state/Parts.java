@@ -2,6 +2,7 @@ package io.minitable.tablet.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.protocol.CommitId;
@@ -41,6 +42,7 @@ public final class Parts {
     private static final int MAX_CLASSIFIED_KEYS = 300_000;
 
     private final TreeMap<CommitId, CommitPart> byId = new TreeMap<>(ORDER);
+    private final LockIndex<CommitPart> locks = new LockIndex<>();
     private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
     private final List<UnsavedRow> unsavedRows = new ArrayList<>();
 
@@ -63,14 +65,7 @@ public final class Parts {
     }
 
     public @Nullable CommitPart locking(Key key) {
-        if (!byId.isEmpty()) {
-            for (CommitPart part : byId.values()) {
-                if (part.locks(key)) {
-                    return part;
-                }
-            }
-        }
-        return null;
+        return byId.isEmpty() ? null : locks.find(key.hash(), part -> part.locks(key));
     }
 
     /** Whether one is held or committed, so that its rows may yet go into place. */
@@ -123,7 +118,15 @@ public final class Parts {
     void load(Key key, StagedRow row, Capture capture) {
         CommitPart part = byId.get(row.getCommit());
         checkState(part != null, "a staged row has no part");
-        part.put(key, key.hash(), PartKeys.noteOf(row), capture);
+        lock(part, key, key.hash(), row, capture);
+    }
+
+    private void lock(CommitPart part, Key key, long hash, StagedRow row, Capture capture) {
+        int before = part.size();
+        part.put(key, hash, PartKeys.noteOf(row), capture);
+        if (part.size() > before) {
+            locks.add(hash, part);
+        }
     }
 
     /** The commit's part, which is made at this time if there is none. */
@@ -147,7 +150,7 @@ public final class Parts {
 
     void stage(CommitPart part, Key key, long hash, StagedRow row, Capture capture) {
         checkState(part.state() == State.STAGED, "only a part that is not held takes rows");
-        part.put(key, hash, PartKeys.noteOf(row), capture);
+        lock(part, key, hash, row, capture);
         unsavedRows.add(new UnsavedRow(key, row));
     }
 
@@ -199,7 +202,10 @@ public final class Parts {
     void release(CommitPart part, PartKeys keys, List<SortedKeys.Entry> first, long time) {
         checkState(part.isDecided() && part.commitTimestamp() <= time, "a part is drained before its time");
         keys.removeFirst(first);
-        first.forEach(entry -> unsavedRows.add(new UnsavedRow(entry.key(), null)));
+        for (SortedKeys.Entry entry : first) {
+            locks.remove(entry.key().hash(), part);
+            unsavedRows.add(new UnsavedRow(entry.key(), null));
+        }
         if (part.size() == 0) {
             byId.remove(part.id());
             unsaved.add(part.id());
@@ -233,7 +239,16 @@ public final class Parts {
     /** Removes the keys from this one on, and returns their parts, none of which is saved. Both sides keep each part. */
     Parts cutAt(Key key) {
         Parts upper = new Parts();
-        byId.forEach((commit, part) -> upper.byId.put(commit, part.cutAt(key)));
+        byId.forEach((commit, part) -> {
+            CommitPart upperPart = part.cutAt(key);
+            upper.byId.put(commit, upperPart);
+            for (SortedKeys.Entry entry : Iterables.concat(
+                    upperPart.keys(true).entries(), upperPart.keys(false).entries())) {
+                long hash = entry.key().hash();
+                locks.remove(hash, part);
+                upper.locks.add(hash, upperPart);
+            }
+        });
         upper.unsaved.addAll(byId.keySet());
         unsaved.addAll(byId.keySet());
         return upper;
