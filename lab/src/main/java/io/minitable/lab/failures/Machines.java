@@ -4,21 +4,24 @@ import io.minitable.node.local.LocalCluster;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.net.NetworkInterface;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What can go wrong with the machine of a local node. */
 final class Machines {
-    /** A slow node runs for a fifth of the time. */
-    private static final Duration STOPPED = Duration.ofMillis(200);
-
-    private static final Duration RUNNING = Duration.ofMillis(50);
     private static final Duration EXIT_POLL = Duration.ofMillis(20);
     private static final int EXIT_POLLS = 3_000;
-    private static final int LOST_PERCENT = 30;
+    private static final int BUSY_LOOPS = 16;
+    private static final Pattern LOCAL_PORT = Pattern.compile(":(\\d+) .*pid=(\\d+),");
 
     private final LocalCluster cluster;
 
@@ -35,12 +38,60 @@ final class Machines {
         }
     }
 
-    static void slowDown(LocalNode node, Duration time) throws InterruptedException {
-        long endNanos = System.nanoTime() + time.toNanos();
-        while (System.nanoTime() - endNanos < 0) {
-            pause(List.of(node), STOPPED);
-            Thread.sleep(RUNNING);
+    /** Stops the node and lets it run in turn. Only a shell's builtins send signals at such intervals. */
+    static void stuttering(LocalNode node, Duration stopped, Duration running, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
+        String script = "while kill -STOP $0; do read -t $1; kill -CONT $0; read -t $2; done";
+        try {
+            beside(List.of(List.of("bash", "-c", script, pid(node), seconds(stopped), seconds(running))), step);
+        } finally {
+            node.signal("CONT");
         }
+    }
+
+    /** Confines the node to one core, which it shares with 16 busy loops. */
+    static void starving(LocalNode node, int core, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
+        String usualCores =
+                run("taskset", "-cp", pid(node)).replaceAll(".*: ", "").strip();
+        run("taskset", "-acp", Integer.toString(core), pid(node));
+        try {
+            beside(Collections.nCopies(BUSY_LOOPS, busyLoop("taskset", "-c", Integer.toString(core))), step);
+        } finally {
+            run("taskset", "-acp", usualCores, pid(node));
+        }
+    }
+
+    /** Has the whole cluster share each of its cores with four busy loops. */
+    static void starvingAll(PhaseTable.Step step) throws IOException, SQLException, InterruptedException {
+        beside(Collections.nCopies(4 * Runtime.getRuntime().availableProcessors(), busyLoop()), step);
+    }
+
+    private static List<String> busyLoop(String... prefix) {
+        return Stream.concat(Stream.of(prefix), Stream.of("sh", "-c", "while :; do :; done"))
+                .toList();
+    }
+
+    private static void beside(List<List<String>> commands, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
+        List<Process> started = new ArrayList<>();
+        try {
+            for (List<String> command : commands) {
+                started.add(new ProcessBuilder(command).start());
+            }
+            step.run();
+        } finally {
+            started.forEach(Process::destroyForcibly);
+            started.forEach(process -> process.onExit().join());
+        }
+    }
+
+    private static String pid(LocalNode node) {
+        return Long.toString(node.process().orElseThrow().pid());
+    }
+
+    private static String seconds(Duration time) {
+        return Double.toString(time.toMillis() / 1e3);
     }
 
     static void stop(LocalNode node) throws InterruptedException, IOException {
@@ -53,27 +104,40 @@ final class Machines {
         }
     }
 
-    /** Drops packets of the connections that others have made to the node. Those that it has made have no port to know them by. */
-    void losingPackets(LocalNode node, PhaseTable.Step step) throws IOException, SQLException, InterruptedException {
+    /** Drops packets to and from the ports that the node has now. */
+    static void losingPackets(LocalNode node, int percent, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
         if (NetworkInterface.networkInterfaces().count() > 1) {
             throw new IOException(
                     "packets are dropped only in a network namespace that has nothing but loopback. Use bench/failures");
         }
-        String rule = "add rule inet minitable input tcp %%s %d numgen random mod 100 < %d drop;"
-                .formatted(node.slot().port(), LOST_PERCENT);
-        nft("add table inet minitable; add chain inet minitable input { type filter hook input priority 0; };"
-                + rule.formatted("dport") + rule.formatted("sport"));
+        String ports = LOCAL_PORT
+                .matcher(run("ss", "-Hatnp"))
+                .results()
+                .filter(socket -> socket.group(2).equals(pid(node)))
+                .map(socket -> socket.group(1))
+                .distinct()
+                .collect(Collectors.joining(", "));
+        String rule = "add rule inet minitable input tcp %%s { %s } numgen random mod 100 < %d drop;"
+                .formatted(ports, percent);
+        run(
+                "nft",
+                "add table inet minitable; add chain inet minitable input { type filter hook input priority 0; };"
+                        + rule.formatted("dport") + rule.formatted("sport"));
         try {
             step.run();
         } finally {
-            nft("delete table inet minitable");
+            run("nft", "delete table inet minitable");
         }
     }
 
-    private static void nft(String commands) throws IOException, InterruptedException {
-        if (new ProcessBuilder("nft", commands).inheritIO().start().waitFor() != 0) {
-            throw new IOException("nft failed: " + commands);
+    private static String run(String... command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.waitFor() != 0) {
+            throw new IOException(String.join(" ", command) + " failed: " + output);
         }
+        return output;
     }
 
     /** Through {@code bench/slow-syncs.c}, which reads the delay from a file in each node's working directory. */

@@ -32,6 +32,11 @@ final class Strikes {
     enum Fault {
         NONE,
         STALLS,
+        STARVED,
+        STUTTERING,
+        SLOW_DISK,
+        LOSSY_SERVER,
+        ALL_STARVED,
         TABLET,
         CONTROLLER,
         SAMPLE,
@@ -62,6 +67,11 @@ final class Strikes {
 
         @Option(names = "--phase-seconds", description = "The length of the other phases.")
         int phaseSeconds = 10;
+
+        @Option(
+                names = "--spare-core",
+                description = "Where a tablet server is starved. Nothing else should run there.")
+        int spareCore;
     }
 
     Strikes(LocalCluster cluster, String tableName, Options options, PhaseTable table, AgeProbe probe) {
@@ -78,10 +88,21 @@ final class Strikes {
         switch (fault) {
             case NONE -> measureCalm();
             case STALLS -> stallTabletServers();
+            case STARVED -> makeLate("is starved", node -> Machines.starving(node, options.spareCore, this::rest));
+            case STUTTERING ->
+                makeLate(
+                        "stutters",
+                        node -> Machines.stuttering(node, Duration.ofMillis(40), Duration.ofMillis(3), this::rest));
+            case SLOW_DISK ->
+                makeLate(
+                        "syncs in 90 ms",
+                        node -> machines.delayingSyncs(List.of(node), Duration.ofMillis(90), this::rest));
+            case LOSSY_SERVER -> makeLate("loses 10%", node -> Machines.losingPackets(node, 10, this::rest));
+            case ALL_STARVED -> measureWithElections("all are starved", () -> Machines.starvingAll(this::rest));
             case TABLET -> pauseKillAndSlow(RoleName.TABLET);
             case CONTROLLER -> pauseKillAndSlow(RoleName.CONTROLLER);
             case SAMPLE -> pauseKillAndSlow(RoleName.SAMPLE);
-            case LOSSY_LINKS -> strikeEachRole(" loses packets", node -> machines.losingPackets(node, this::rest));
+            case LOSSY_LINKS -> strikeEachRole(" loses packets", node -> Machines.losingPackets(node, 30, this::rest));
             case HUNG_DISKS ->
                 strikeEachRole(" has a hung disk", node -> machines.delayingSyncs(List.of(node), PATIENCE, this::rest));
             case RESTARTS -> restartInTurn();
@@ -108,6 +129,20 @@ final class Strikes {
         }
     }
 
+    /** One tablet server goes on working, and so is never silent for long. */
+    private void makeLate(String how, Strike strike) throws IOException, SQLException, InterruptedException {
+        LocalNode node = busiest(RoleName.TABLET);
+        measureWithElections("tablet " + how, () -> strike.hit(node));
+    }
+
+    private void measureWithElections(String phase, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
+        double before = Stages.events(cluster.nodes(), "elected");
+        table.measure(phase, step);
+        double elections = Stages.events(cluster.nodes(), "elected") - before;
+        table.measure("  after %.0f elections".formatted(elections), this::rest);
+    }
+
     private void pauseKillAndSlow(RoleName role) throws IOException, SQLException, InterruptedException {
         Duration phase = Duration.ofSeconds(options.phaseSeconds);
         LocalNode paused = busiest(role);
@@ -120,7 +155,9 @@ final class Strikes {
         });
         measureStart();
         LocalNode slow = busiest(role);
-        table.measure(role + " slow", () -> Machines.slowDown(slow, phase));
+        table.measure(
+                role + " slow",
+                () -> Machines.stuttering(slow, Duration.ofMillis(200), Duration.ofMillis(50), this::rest));
         table.measure("  it recovers", this::rest);
     }
 
