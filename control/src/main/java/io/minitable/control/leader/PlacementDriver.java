@@ -225,12 +225,16 @@ final class PlacementDriver {
             replicas = move.replicas();
         }
         Tablet.Freedom freedom = status.pinnedUntil.hasPassed(nowNanos) ? Tablet.Freedom.FREE : Tablet.Freedom.PINNED;
+        boolean isBusy = leader == Tablet.NO_LEADER || !changes.isIdle(tablet);
+        if (!isBusy) {
+            status.successorId = Tablet.NO_LEADER;
+        }
         return new Tablet(
                 tablet.getTabletId(),
                 replicas,
-                leader,
+                replicas.contains(status.successorId) ? status.successorId : leader,
                 status.report().getBytes(),
                 status.writesPerSecond(nowNanos),
-                leader == Tablet.NO_LEADER || !changes.isIdle(tablet) ? Tablet.Freedom.BUSY : freedom);
+                isBusy ? Tablet.Freedom.BUSY : freedom);
     }
 }

@@ -237,6 +237,7 @@ final class TabletChanges {
                     if (answer.filter(replica -> replica.getHasData() && !replica.getWarmingUp())
                             .isPresent()) {
                         count("handover");
+                        tablets.status(tabletId).successorId = successor.getId();
                         commands.send(
                                 leader,
                                 TabletAdminMethods.TRANSFER_LEADER,

@@ -34,6 +34,12 @@ final class TabletStatus {
     /** Until then a split, a merge or a handover is taking effect. */
     final Deadline busyUntil = new Deadline();
 
+    /**
+     * The server that it is being handed to. Placement counts it there already. Otherwise, on disks so slow that a handover outlasts a pass,
+     * each pass would correct the same imbalance again, and leaders would never come to rest.
+     */
+    long successorId = Tablet.NO_LEADER;
+
     /** Until then it is not moved for balance. */
     final Deadline pinnedUntil = new Deadline();
 

@@ -100,6 +100,20 @@ class BadMachineTest {
     }
 
     @Test
+    void leadersComeToRestThoughEachHandoverTakesSeconds() {
+        workload.createTable("more", TABLETS, 1, "50%");
+        bad.crash();
+        world.runFor(Duration.ofSeconds(1));
+        bad.revive();
+        cluster.nodes().forEach(node -> node.slowSyncs(Duration.ofMillis(900)));
+        long before = elections();
+
+        world.runFor(Duration.ofSeconds(40));
+
+        assertThat(elections() - before).isBetween(1L, (long) TABLETS);
+    }
+
+    @Test
     void aDoublingHandsEachTabletOverAtMostAboutOnce() {
         long before = handovers();
         IntStream.rangeClosed(SERVERS + 1, 2 * SERVERS).forEach(number -> cluster.add("t" + number, NodeRole.TABLET));
@@ -107,6 +121,10 @@ class BadMachineTest {
         world.runFor(Duration.ofSeconds(25));
 
         assertThat(handovers() - before).isBetween(1L, (long) TABLETS);
+    }
+
+    private long elections() {
+        return Math.round(cluster.counts().getOrDefault("minitable.replication.events elected tablet", 0.0));
     }
 
     private long handovers() {
