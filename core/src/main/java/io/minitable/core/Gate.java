@@ -14,6 +14,9 @@ public enum Gate {
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6),
 
+    /** The catalog tells tablets that were made again before they started from those that were forced. */
+    UNSTARTED_TABLETS(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

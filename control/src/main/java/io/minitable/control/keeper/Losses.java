@@ -44,6 +44,7 @@ final class Losses {
                         Comparators.min(one.start(), other.start()), one.endsAfter(other) ? one.end() : other.end())))
                 .setFrom(Math.min(first.getFrom(), second.getFrom()))
                 .setTo(Math.max(first.getTo(), second.getTo()))
+                .setOnlyParts(first.getOnlyParts() && second.getOnlyParts())
                 .clearNotes()
                 .addAllNotes(Stream.concat(first.getNotesList().stream(), second.getNotesList().stream())
                         .distinct()

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -45,7 +46,14 @@ final class Forces {
                 directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
             }
         }
-        rebuilt.ifPresent(this::publish);
+        boolean notesUnstarted = command.getOnlyIfUnstarted()
+                && Gate.UNSTARTED_TABLETS.isOpenAt(store.catalog().clusterVersion());
+        rebuilt.ifPresent(table -> publish(
+                notesUnstarted
+                        ? table.toBuilder()
+                                .addUnstartedTabletIds(lost.getTabletId())
+                                .build()
+                        : table));
         return holderId;
     }
 

@@ -41,6 +41,7 @@ final class Generations {
                         .setId(store.nextId())
                         .setName(name)
                         .clearAbandonedTabletIds()
+                        .clearUnstartedTabletIds()
                         .build(),
                 store::nextId);
         TableTablets oldTablets = directory.table(old.getId()).orElseThrow();

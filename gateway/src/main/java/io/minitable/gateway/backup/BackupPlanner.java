@@ -113,6 +113,7 @@ final class BackupPlanner {
                         .clearBands()
                         .clearShards()
                         .clearAbandonedTabletIds()
+                        .clearUnstartedTabletIds()
                         .clearOrdinal()
                         .clearAlteredVersion()
                         .clearRenamedMicros()

@@ -53,6 +53,27 @@ class RemadeTabletTest {
     }
 
     @Test
+    void aSampleServerThatHearsOfItOnlyOnceTheNewBandsAreReadySetsNothingAside() {
+        // A leader that the controllers have confirmed feeds the samples.
+        scene.runUntil(() -> created);
+        scene.network.hold(
+                packet -> isNewsOfAFounder(packet) && !packet.method().equals(TabletAdminMethods.CHECK_LEADERS));
+        scene.runSeconds(2);
+        SimulatedNode late = scene.cluster.node("s1");
+        late.stop();
+        scene.world.await(truncated);
+        scene.cluster.await(
+                "a sample on the other server",
+                () -> scene.reading().isReady(scene.table().id(), Rate.parse("100%")));
+
+        late.revive();
+        scene.runSeconds(5);
+
+        assertThat(late.disks().samples().aside()).isEmpty();
+        scene.finish();
+    }
+
+    @Test
     void theAbandonedTabletDoesNotCarryTheWatermarkPastItsSuccessorsWrites() {
         scene.world.await(truncated);
         scene.workload.awaitFresh(TABLE);

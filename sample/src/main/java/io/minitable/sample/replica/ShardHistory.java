@@ -129,19 +129,28 @@ final class ShardHistory {
     }
 
     /**
-     * Gives up all lineages if a tablet has been replaced, and says whether that was by force. Before any band is ready
-     * it is routine, for a tablet that never started. The controllers are left to judge those of the other tablets.
+     * Gives up all lineages if a tablet has been replaced, and says whether that may have lost writes. The controllers are left to judge
+     * those of the other tablets.
      */
     boolean followReplacement(TableDescriptor table) {
         if (lastAbandoned(table) == lastAbandonedTabletId) {
             return false;
         }
         lastAbandonedTabletId = lastAbandoned(table);
-        if (served && superseded.size() < MAX_SUPERSEDED) {
+        boolean wasForced = mayHaveBeenForced(table);
+        if (wasForced && superseded.size() < MAX_SUPERSEDED) {
             superseded.add(recollection().toBuilder().setPredatesForce(true).build());
         }
         witness.forget(KeyRange.ALL);
-        return served;
+        return wasForced;
+    }
+
+    /**
+     * Replacing a tablet that never started is routine, and happens before any band is ready. A replica that hears of it late finds the
+     * new bands ready already, so the catalog also names such tablets.
+     */
+    private boolean mayHaveBeenForced(TableDescriptor table) {
+        return served && !table.getUnstartedTabletIdsList().containsAll(table.getAbandonedTabletIdsList());
     }
 
     private static long lastAbandoned(TableDescriptor table) {
@@ -159,16 +168,18 @@ final class ShardHistory {
 
     /** What the controllers have to hear before a replica that has lost its shard may go, if anything. */
     Optional<Recollection> recollection(Catalog catalog) {
-        boolean predatesForce = catalog.table(tableId)
-                .filter(table -> lastAbandoned(table.descriptor()) != lastAbandonedTabletId)
-                .isPresent();
+        Optional<TableDescriptor> replaced = catalog.table(tableId)
+                .map(Catalog.Table::descriptor)
+                .filter(table -> lastAbandoned(table) != lastAbandonedTabletId);
         boolean dropped = catalog.gaveOut(tableId)
                 && catalog.table(tableId).isEmpty()
                 && catalog.keptTable(tableId).isEmpty();
         return Optional.of(recollection().toBuilder()
-                        .setPredatesForce(predatesForce)
+                        .setPredatesForce(replaced.isPresent())
                         .build())
-                .filter(memory -> memory.getWitnessedCount() > 0 && !dropped && (served || !predatesForce));
+                .filter(memory -> memory.getWitnessedCount() > 0
+                        && !dropped
+                        && replaced.map(this::mayHaveBeenForced).orElse(true));
     }
 
     List<Recollection> superseded() {
