@@ -47,12 +47,6 @@ No seed found a partial commit or a broken sum that no report covered.
 | Commits took 8 s each, long after the faults had ended. | The client's lead faded by an eighth a commit, and each commit waited for it. | It is at most 16 times the last decision's time. |
 | Two rivals did not end within 50 s while syncs took up to a second. | Doubling from 40 ms took five attempts of about 7 s. | See below. |
 
-### Open: a loss is listed though none happened
-
-Seed 2,000,059 on `9e608b4a` forces four tablets, and half a minute later damages three disks, which loses nothing. Two parts that are then aborted in doubt are listed in
-`minitable.lost_writes`, and five seconds later four more, from before the damage. No check of a key failed. The cause was not confirmed. By reading, `DroppedParts.wasForced` takes a coordinator's old
-routes for a force since the hold, and `mayHaveDecision` then takes each false listing for a sign of further losses. It has no scripted test.
-
 ### The lead on slow disks
 
 Two rivals commit eight rows over eight tablets, and every sync takes up to 950 ms. These are virtual seconds until both have ended, over 24 seeds.
@@ -92,7 +86,7 @@ Each change shifts what a seed does, so the general runs began at seed 0. Some w
 | `4af351fe`, before a rebase | 276 | 2 slow rivals |
 | `53af7a18` | 260 | 0 |
 | `9e608b4a`, in `SimulationTest` | 266 | 0 |
-| `9e608b4a`, from seed 2,000,000 | 123 | 1 false alarm, which is open |
+| `9e608b4a`, from seed 2,000,000 | 123 | 1 false alarm, traced below |
 
 The 260 seeds on `53af7a18` had 58,044 commits that succeeded, 195 of them reloads and 926 under a stopped clock, and 54 splits under a hold.
 They checked 88,716 sums that balanced, and 1,080 that a report excused. A history is checked again before each disaster, so some sums count twice.
@@ -107,6 +101,18 @@ a few thousand would probably have been missed.
 - Parts of over 1,024 keys, and the bounds on locks.
 - A sum after a disaster is excused by any reported write to its tables. The checks of single keys stay exact.
 
-## Two seeds that are not traced
+## Three seeds that were traced later
 
-Of 1,600 more seeds from 3000000, on the final code, 1,598 passed. Seed 3000924 failed with "a sample was set aside, though nothing was lost", and 3001520 with "commits did not resume within PT50S". `--replay SEED` shows each again.
+Of 1,600 more seeds from 3000000, on `255f98a1`, 1,598 passed. None of the three failures lost data. Each was traced by printing from a copy of that commit, and has a scripted test that fails there.
+
+| seed | seen as | cause | fix |
+| --- | --- | --- | --- |
+| 2000059 | A loss was listed half a minute after a force. | We had guessed at a coordinator's old routes, and they were current. Two forced tablets had **merged**, so the home key's history had a higher id than its tablet, which is how a force since the hold was known. | A part's leader logs with the hold how many abandoned tablets it knows of. Only more than that counts as a force. |
+| the same | Four more followed. | A listed part passed for a sign that its tablet had lost decisions. | Such a loss says that it took only parts. |
+| 3000924 | A sample was set aside. | A tablet that never started was made again. A sample server told that from a force by whether any band had been ready. It was drained just then, and first saw the catalog in which the *new* bands were ready. | The catalog names the abandoned tablets that never started. |
+| 3001520 | Commits did not resume within 50 s, with syncs of up to 838 ms. | It was not the commits. **The leader balancer never came to rest:** 106 elections of 15 tablets. A handover took seconds, and counted for the old leader meanwhile, so each pass mended the same imbalance again. Each new leader of a home aborts what it holds. | A tablet that is being handed over counts for its successor. |
+
+The coordinator could count the abandoned tablets instead. That was built first, and failed its test: a Java client hears of all tables' forces in one list, and can learn the new route from a redirect.
+A sample server could also just ignore bands that are ready only after a replacement. It would then drop the last copy of a write if it had missed two catalogs round a real force.
+
+A false listing remains possible if another tablet of the home's table is forced while a part waits, and the home has absorbed a forced tablet before.

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostHomesTest {
     private static final long HOME = 5;
     private static final long FAR = 30;
+    private static final long ELSEWHERE = 60;
 
     private final CommitScene scene = new CommitScene();
     private final SampleScene base = scene.base;
@@ -182,6 +183,53 @@ class LostHomesTest {
         assertThat(files(farServers)).isNotEmpty();
         assertThat(listedNotes(farServers)).isEmpty();
         assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    @Test
+    void anAbortAfterAnElectionListsNothingThoughTheHomeHasAbsorbedAForcedTablet() {
+        base.split(HOME - 1);
+        List<SimulatedNode> down = serversOf(SAMPLED, HOME).subList(0, 2);
+        down.forEach(SimulatedNode::crash);
+        base.runSeconds(10);
+        force(SAMPLED, HOME, false);
+        down.forEach(SimulatedNode::revive);
+        base.runSeconds(20);
+        base.merge(HOME - 1);
+        var _ = holdBothParts();
+        app.process.crash();
+        base.leader(HOME).restart();
+        scene.network.loseHeld();
+
+        base.runSeconds(20);
+
+        assertThat(files(farServers)).isNotEmpty();
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    @Test
+    void aPartThatIsListedIsNoSignThatItsTabletHasLostADecision() {
+        Program other = scene.start("other");
+        CommitAttempt attempt = other.client.beginCommit();
+        scene.world.await(attempt.stage(puts(other.plain, -2, FAR + 1)));
+        scene.world.await(attempt.stage(puts(other.plain, -2, ELSEWHERE)));
+        var _ = attempt.commit(List.of());
+        scene.holdUntil(1, packet -> other.sent(packet, StepCase.DECIDE));
+        other.process.crash();
+        farServers.forEach(SimulatedNode::restart);
+        scene.network.loseHeld();
+        List<SimulatedNode> elsewhere = serversOf(PLAIN, ELSEWHERE);
+        base.runUntil(() -> !files(elsewhere).isEmpty());
+        backUp(homeServers);
+        long timestamp = decide(holdBothParts());
+
+        restore();
+        scene.network.loseHeld();
+
+        awaitLoss(PLAIN, FAR, timestamp);
+        base.runSeconds(30);
+        assertThat(scene.cluster.lostWrites())
+                .filteredOn(loss -> loss.getTableName().equals(PLAIN))
+                .allMatch(loss -> includes(loss, PLAIN, FAR, timestamp));
     }
 
     @Test

@@ -101,7 +101,7 @@ final class CommitProposer {
         var next = new Waiting(
                 Commits.Step.newBuilder()
                         .setKey(key.toByteString())
-                        .setStep(withOwnLead(step))
+                        .setStep(withOwnHold(step))
                         .build(),
                 new CompletableFuture<>());
         waiting.addLast(next);
@@ -115,7 +115,7 @@ final class CommitProposer {
     }
 
     /** Lengthens a hold's lead for a slow log, and by the time that a large part's rows need to get ahead. */
-    private CommitStep withOwnLead(CommitStep step) {
+    private CommitStep withOwnHold(CommitStep step) {
         CommitPart part = parts.get(step.getCommit());
         if (part == null || !step.hasHold()) {
             return step;
@@ -126,7 +126,7 @@ final class CommitProposer {
             micros += replicas.partTimes().sendingMicros(step.getCommit(), replicas.leading());
         }
         return step.toBuilder()
-                .setHold(step.getHold().toBuilder().setLeadMicros(micros))
+                .setHold(replicas.withKnownForces(step.getHold()).toBuilder().setLeadMicros(micros))
                 .build();
     }
 

@@ -113,6 +113,7 @@ final class DroppedParts {
                 .allMatch(route -> route.getTabletId() < doubt.getHistory());
         return DoubtedPart.newBuilder()
                 .setYoungerHistory(isYounger ? doubt.getHistory() : 0)
+                .setKnownAbandonedCount(part.hold().getKnownAbandonedCount())
                 .setCommit(part.id())
                 .setHome(part.hold().getHome().toBuilder().clearRoutes())
                 .setMadeAt(part.madeAt())
@@ -120,6 +121,7 @@ final class DroppedParts {
                 .setLoss(LostWrites.newBuilder()
                         .setTableId(leader.tableId())
                         .setKeys(Messages.of(leader.range()))
+                        .setOnlyParts(true)
                         .setFrom(part.heldAt() - 1)
                         .setTo(Math.max(part.heldAt(), time))
                         .addNotes("%s had some rows of tablet %d, and %s"
@@ -179,7 +181,10 @@ final class DroppedParts {
         });
     }
 
-    /** Ids rise, and a split passes its history on. So a younger one comes from a force since the hold, or from a merge. */
+    /**
+     * Ids rise, and a split passes its history on. So a younger one comes from a force since the hold, or from a merge, which abandons no
+     * tablet.
+     */
     private static boolean wasForced(DoubtedPart part, Catalog catalog) {
         long tableId = part.getHome().getTableId();
         if (catalog.liveOrKept(tableId).isEmpty()) {
@@ -187,6 +192,7 @@ final class DroppedParts {
                     && catalog.state().getDroppedForcedTableIdsList().contains(tableId);
         }
         return catalog.liveOrKept(tableId).stream()
+                .filter(table -> table.getAbandonedTabletIdsCount() > part.getKnownAbandonedCount())
                 .flatMap(table -> table.getAbandonedTabletIdsList().stream())
                 .anyMatch(id -> id < part.getYoungerHistory());
     }
@@ -198,7 +204,8 @@ final class DroppedParts {
 
     /** A loss also takes the entries after its end that nobody witnessed. */
     private static boolean mayHaveDecision(LostWrites loss, DoubtedPart part) {
-        return loss.getTableId() == part.getHome().getTableId()
+        return !loss.getOnlyParts()
+                && loss.getTableId() == part.getHome().getTableId()
                 && Messages.range(loss.getKeys())
                         .overlaps(Messages.range(part.getHome().getKeys()))
                 && loss.getFrom() < part.getDeadline()

@@ -6,8 +6,10 @@ import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Hold;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PinRef;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotHeader;
@@ -141,6 +143,17 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** Names who keeps the writes that the log drops. Call it before any group has had a turn. */
     void setAsideWith(Function<List<DroppedEntries>, CompletableFuture<Void>> taker) {
         keeperOfWrites = taker;
+    }
+
+    /** The hold as a leader here logs it. */
+    public Hold withKnownForces(Hold hold) {
+        int count = cluster.catalog()
+                .liveOrKept(hold.getHome().getTableId())
+                .map(TableDescriptor::getAbandonedTabletIdsCount)
+                .orElse(0);
+        return count == hold.getKnownAbandonedCount()
+                ? hold
+                : hold.toBuilder().setKnownAbandonedCount(count).build();
     }
 
     /** Names who sees a held part before a leader here drops it in doubt. Call it before any group has had a turn. */

@@ -61,23 +61,34 @@ final class StageAdmission {
         return null;
     }
 
-    /** Tells a stage of a capture that the catalog wants and the tablet lacks, so that its part does not add to that one's wait. */
-    WriteRequest foreseeing(WriteRequest request, Replica leader) {
+    /** Gives a stage the fields that only its leader sets. */
+    WriteRequest completed(WriteRequest request, Replica leader) {
         if (!request.hasStage()) {
             return request;
         }
+        Stage stage = foreseeing(request.getStage(), leader);
+        if (stage.hasHold()) {
+            stage = stage.toBuilder()
+                    .setHold(replicas.withKnownForces(stage.getHold()))
+                    .build();
+        }
+        return request.toBuilder().setStage(stage).build();
+    }
+
+    /** Tells a stage of a capture that the catalog wants and the tablet lacks, so that its part does not add to that one's wait. */
+    private Stage foreseeing(Stage given, Replica leader) {
         List<HashBand> captured = leader.tablet().capturedBands();
         List<HashBand> wanted = cluster.catalog()
                 .table(leader.tableId())
                 .map(table -> Messages.extents(table.descriptor().getBandsList()))
                 .orElse(captured);
-        if (wanted.equals(captured) && request.getStage().getForeseenCount() == 0) {
-            return request;
+        if (wanted.equals(captured) && given.getForeseenCount() == 0) {
+            return given;
         }
-        Stage.Builder stage = request.getStage().toBuilder().clearForeseen();
+        Stage.Builder stage = given.toBuilder().clearForeseen();
         HashBand.extents(Stream.concat(captured.stream(), wanted.stream()).toList())
                 .forEach(band -> stage.addForeseen(Messages.of(band)));
-        return request.toBuilder().setStage(stage).build();
+        return stage.build();
     }
 
     /** Whether the request is to be treated as on a full disk. */

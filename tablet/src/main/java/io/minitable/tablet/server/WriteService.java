@@ -125,7 +125,7 @@ public final class WriteService {
         TabletRecord tablet = replica.tablet().record();
         TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
         WriteRequest unmarked = Screening.forForgottenColumns(
-                stages.foreseeing(request, replica), mark -> TableColumns.refuse(mark, tablet, catalog));
+                stages.completed(request, replica), mark -> TableColumns.refuse(mark, tablet, catalog));
         if (diskFull.getAsBoolean() || (request.hasStage() && stages.lacksRoomToDrain(request.getStage(), replica))) {
             return propose(request, Screening.forFullDisk(unmarked), replica);
         }
