@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-vector</artifactId>
+      <artifactId>minitable-query</artifactId>
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>

@@ -17,6 +17,9 @@ public enum Gate {
     /** The catalog tells tablets that were made again before they started from those that were forced. */
     UNSTARTED_TABLETS(6),
 
+    /** Sample servers own the hash partitions of large results. */
+    EXCHANGE(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

@@ -71,7 +71,7 @@ public sealed interface Read {
             return new Partial(name, table, other, ranges, fragment, enough, gathering);
         }
 
-        Partial with(Gathering added) {
+        public Partial with(@Nullable Gathering added) {
             return new Partial(name, table, rate, ranges, fragment, enough, added);
         }
     }

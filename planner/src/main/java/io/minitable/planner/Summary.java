@@ -9,6 +9,14 @@ public sealed interface Summary {
 
     SqlType type();
 
+    /** The same summary of a state that has another number. */
+    default Summary ofState(int number) {
+        return switch (this) {
+            case Distinct distinct -> new Distinct(number, distinct.times);
+            case Quantile old -> new Quantile(number, old.kind, old.fraction, old.descending, old.sampled, old.type);
+        };
+    }
+
     /** How many values occur so many times, or at all if that is 0. */
     record Distinct(int state, int times) implements Summary {
         @Override

@@ -1,5 +1,6 @@
 package io.minitable.sample;
 
+import io.minitable.query.exchange.OwnerService;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.cluster.Cluster;
@@ -46,6 +47,7 @@ public final class SampleRole {
         QueryService queries = QueryService.start(environment, server.gate(), dataDir.resolve("engine"));
         queries.abandonStuckWhile(server::diskHangs);
         queries.refreshIdleResults(server::watermark);
+        queries.ownPartitions(new OwnerService(environment, cluster, dataDir.resolve("engine")));
         rehearseOnceLarge(environment, storage, queries);
         return server;
     }

@@ -21,6 +21,8 @@ public enum Lane {
     BRIEF_BUILD(2, 100, 4),
     /** On a gateway: a light shape that a replica lacks, as after a failover. Its analysts do not wait behind new panels. */
     REBUILD(1, 100, 8),
+    /** On a sample server: the owner of a partition. It waits for queries of the other lanes, so it must not take their room. */
+    OWNER(1, 20, 32),
     /** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
     UNTRIED(1, 50, 24),
     /** From 30 ms. */

@@ -10,6 +10,7 @@ import io.minitable.estimate.LoneGroups;
 import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Plan;
 import io.minitable.planner.Read;
+import io.minitable.query.exchange.Exchange;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.SampleFetcher;
@@ -35,6 +36,7 @@ final class PlanRunner {
     private final SampleFetcher samples;
     private final SourceReader source;
     private final StandingResults standing;
+    private final Exchange exchange;
     private final PlanReader reader;
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
@@ -52,6 +54,7 @@ final class PlanRunner {
         this.samples = samples;
         this.source = source;
         this.standing = new StandingResults(environment.memory(), settings, environment.meters());
+        this.exchange = new Exchange(settings, environment.meters());
         this.reader = new PlanReader(engines, settings, environment.meters());
         this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
     }
@@ -164,12 +167,12 @@ final class PlanRunner {
 
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
         Fragment folded = constants.fold(read.fragment(), query -> rowOf(query, cancellation));
-        return new Rounds(twoRoundRows, standing, samples.shards(view, cancellation))
-                .fetch(
-                        read.with(folded),
-                        view.reading()
-                                .approximateRows(
-                                        read.table().id(),
-                                        new Sample(read.table().by(), requireNonNull(read.rate()))));
+        return exchange.fetch(
+                read.with(folded),
+                view.reading()
+                        .approximateRows(
+                                read.table().id(), new Sample(read.table().by(), requireNonNull(read.rate()))),
+                new Rounds(twoRoundRows, standing, samples.shards(view, cancellation)),
+                view.reading().catalog().clusterVersion());
     }
 }

@@ -164,7 +164,7 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
             super(cause.state(), cause.getMessage(), cause.hint());
         }
 
-        static boolean isCause(MinitableException failure) {
+        public static boolean isCause(MinitableException failure) {
             return failure.is(SqlState.LIMIT_EXCEEDED) || failure.is(SqlState.OUT_OF_MEMORY);
         }
     }

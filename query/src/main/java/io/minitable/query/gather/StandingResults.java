@@ -85,14 +85,28 @@ public final class StandingResults {
 
     /** Waits until no other query is updating the result of a read's shape. */
     Visit visit(Read.Partial read, Shards shards) {
-        var scope = new Scope(
+        return new Visit(
+                this, cache.claim(scopeOf(read), Shape.of(read.fragment()), StandingResult::new), read, shards);
+    }
+
+    /** Whether the read would probably start from kept groups. */
+    public boolean keeps(Read.Partial read) {
+        ShapeCache<StandingResult>.Entry entry = cache.find(scopeOf(read), Shape.of(read.fragment()));
+        return entry != null && entry.value().copy != null;
+    }
+
+    public long sizeBytes() {
+        return cache.sizeBytes();
+    }
+
+    private static Scope scopeOf(Read.Partial read) {
+        return new Scope(
                 read.table().id(),
                 read.table().by(),
                 read.rate(),
                 read.ranges(),
                 read.gathering(),
                 read.fragment().top());
-        return new Visit(this, cache.claim(scope, Shape.of(read.fragment()), StandingResult::new), read, shards);
     }
 
     /** A shard that has more groups than this could not be kept, and sends rows, which can be spooled. */

@@ -1,10 +1,13 @@
 package io.minitable.sample.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.query.exchange.OwnerService;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
@@ -22,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the partial queries that gateways send to a sample server. */
 public final class QueryService implements AutoCloseable {
@@ -36,6 +40,7 @@ public final class QueryService implements AutoCloseable {
     private final IdleResults idleResults;
     private final Counter refreshes;
     private final Counter scans;
+    private @Nullable OwnerService owner;
 
     private QueryService(Environment environment, ReadGate gate, Path folder, IntFunction<Executor> background) {
         this.environment = environment;
@@ -87,6 +92,11 @@ public final class QueryService implements AutoCloseable {
         idleResults.start(watermarks);
     }
 
+    /** From now on, also answers for the partitions of large results. */
+    public void ownPartitions(OwnerService service) {
+        owner = service;
+    }
+
     /** Has the executor compiled before queries come, which takes a core for a few seconds. */
     public CompletableFuture<Void> rehearse(int rounds) {
         return environment.newWorker("sample-rehearsal", 1).run(() -> Rehearsal.run(engines, rounds));
@@ -112,6 +122,9 @@ public final class QueryService implements AutoCloseable {
     }
 
     private CompletableFuture<PageSource<ShardSession>> admit(SampleQueryRequest request) {
+        if (request.getSubscription().hasPartition()) {
+            return CompletableFuture.completedFuture(new OwnerQuery(requireNonNull(owner), request));
+        }
         var read = new ReadGate.Read(
                 request.getTableId(),
                 Messages.range(request.getKeys()),

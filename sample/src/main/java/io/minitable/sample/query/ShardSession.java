@@ -4,13 +4,14 @@ import io.minitable.core.MinitableException;
 import io.minitable.duckdb.worker.WorkerSession;
 import io.minitable.scheduling.QuerySession;
 import io.minitable.vector.derive.QueryDeriver;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** What one query may have running, in the executor or in DuckDB, and the means to stop it. */
 final class ShardSession implements QuerySession {
     private final WorkerSession worker;
     private final QueryDeriver deriver;
-    private volatile @Nullable MinitableException cancelled;
+    private final CompletableFuture<MinitableException> cancellation = new CompletableFuture<>();
 
     ShardSession(WorkerSession worker, QueryDeriver deriver) {
         this.worker = worker;
@@ -26,19 +27,23 @@ final class ShardSession implements QuerySession {
     }
 
     boolean isCancelled() {
-        return cancelled != null;
+        return cancellation.isDone();
+    }
+
+    /** Completes with the reason once the query is cancelled. */
+    CompletionStage<MinitableException> cancellation() {
+        return cancellation;
     }
 
     void throwIfCancelled() {
-        MinitableException reason = cancelled;
-        if (reason != null) {
-            throw reason;
+        if (isCancelled()) {
+            throw cancellation.join();
         }
     }
 
     @Override
     public void cancel(MinitableException reason) {
-        cancelled = reason;
+        cancellation.complete(reason);
         deriver.cancel(reason);
         worker.cancel(reason);
     }

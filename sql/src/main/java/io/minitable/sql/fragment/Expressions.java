@@ -15,14 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Converts expressions to and from their messages. */
-final class Expressions {
+public final class Expressions {
     private Expressions() {}
 
     static List<TypedExpression> encode(List<? extends Scalar> scalars) {
         return scalars.stream().map(Expressions::encode).toList();
     }
 
-    static TypedExpression encode(Scalar scalar) {
+    public static TypedExpression encode(Scalar scalar) {
         var expression = TypedExpression.newBuilder();
         append(scalar, expression);
         return expression.build();
@@ -54,7 +54,7 @@ final class Expressions {
         return expressions.stream().map(Expressions::decode).toList();
     }
 
-    static Scalar decode(TypedExpression expression) {
+    public static Scalar decode(TypedExpression expression) {
         List<Scalar> stack = new ArrayList<>();
         for (TypedTerm term : expression.getTermsList()) {
             PgType kind = PgType.ofOid(term.getTypeOid()).orElseThrow();

@@ -213,13 +213,18 @@ public final class ValueCounts {
                     ? "replace(CAST(entry.key AS VARCHAR), '-', '')"
                     : "left(sha256(entry.key), 32)";
         }
+        return "lpad(hex(" + codeSql("entry.key", type) + "), 16, '0')";
+    }
+
+    /** The SQL of a code that is not wide, given that of the value. */
+    public static String codeSql(String value, SqlType type) {
         String code = switch (type.kind()) {
-            case FLOAT8 -> Template.fill(PlanFunction.DOUBLE_CODE, List.of("entry.key"));
-            case DATE -> "entry.key - DATE '1970-01-01'";
-            case TIMESTAMP, TIMESTAMPTZ -> "epoch_us(entry.key)";
-            case NUMERIC -> "replace(CAST(entry.key AS VARCHAR), '.', '')";
-            default -> "entry.key";
+            case FLOAT8 -> Template.fill(PlanFunction.DOUBLE_CODE, List.of(value));
+            case DATE -> value + " - DATE '1970-01-01'";
+            case TIMESTAMP, TIMESTAMPTZ -> "epoch_us(" + value + ")";
+            case NUMERIC -> "replace(CAST(" + value + " AS VARCHAR), '.', '')";
+            default -> value;
         };
-        return "lpad(hex(CAST(" + code + " AS BIGINT)), 16, '0')";
+        return "CAST(" + code + " AS BIGINT)";
     }
 }

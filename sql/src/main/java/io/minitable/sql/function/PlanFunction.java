@@ -61,6 +61,8 @@ public enum PlanFunction {
     /** For a number and a constant: {@code ValueCounts.code((double) number) >> constant}. */
     VALUE_BUCKET(call -> "(" + Template.fill(PlanFunction.DOUBLE_CODE, call.fill("CAST({0} AS DOUBLE)")) + " >> "
             + call.sql().getLast() + ")"),
+    /** A value's {@linkplain HashBuckets bucket}. */
+    HASH_BUCKET(HashBuckets::sql),
     /** The first argument, a volatile call. The second is its number in the statement, so that no two calls are equal. */
     DRAW(Template.DRAW + ", number: drawn, {0}, {1})"),
     /** Of a fixed numeric without its point: what is left by a divisor, given as text, and then by a modulus. */

@@ -1,6 +1,8 @@
 package io.minitable.sql.text;
 
+import io.minitable.sql.function.HashBuckets;
 import io.minitable.sql.function.JavaBody.Declined;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.tree.Scalar.Call;
 import java.util.Set;
@@ -20,16 +22,20 @@ final class StringTerms {
             case "with padding" -> text;
             case "concat" -> terms.strict(out -> join(all, 0, null, out));
             case "concat_ws" -> terms.strict(out -> join(all, 1, text, out), text);
-            default -> terms.strict(strictBody(call.name(), all, text, last), all);
+            default -> terms.strict(strictBody(call, all, text, last), all);
         };
     }
 
-    private static Applied.Body strictBody(String name, Term[] all, Term text, Term last) {
+    private static Applied.Body strictBody(Call call, Term[] all, Term text, Term last) {
+        String name = call.name();
         return switch (name) {
             case "lower" -> out -> changeCase(text, false, out);
             case "upper" -> out -> changeCase(text, true, out);
             case String _
             when LENGTHS.contains(name) -> out -> out.set(Utf8Bytes.characters(text.bytes, text.start, text.end));
+            case String _
+            when PlanFunction.HASH_BUCKET.is(call) ->
+                out -> out.set(HashBuckets.of(text.bytes, text.start, text.length()));
             case "octet_length" -> out -> out.set(text.length());
             case "ascii" -> out -> out.set(text.length() == 0 ? 0 : Utf8Bytes.codePointAt(text.bytes, text.start));
             case "starts_with" ->

@@ -31,6 +31,8 @@ public final class PageCodec {
     /** A page whose strings take more is cut in two, so that any fits in a message. */
     private static final int MAX_STRING_BYTES = 4 << 20;
 
+    private static final int MAX_CELLS = 1 << 18;
+
     private static final int RUN_HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -45,7 +47,8 @@ public final class PageCodec {
         }
         int rowCount = page.rowCount();
         if (stringBytes > MAX_STRING_BYTES && rowCount > 1) {
-            return Stream.of(slice(page, 0, rowCount / 2), slice(page, rowCount / 2, rowCount))
+            return Stream.of(IntStream.range(0, rowCount / 2), IntStream.range(rowCount / 2, rowCount))
+                    .map(half -> slice(page, half.toArray()))
                     .flatMap(half -> encode(half).stream())
                     .toList();
         }
@@ -63,9 +66,19 @@ public final class PageCodec {
         return List.of(ByteString.copyFrom(parts));
     }
 
+    /** Only the live rows, as one page or several, and only the strings that they use. */
+    public static List<ByteString> encodeLive(Page page) {
+        int[] rows = Bitmaps.rows(page.live() == null ? Bitmaps.all(page.rowCount()) : page.live());
+        int pageRows = Math.ceilDiv(MAX_CELLS, page.columns().size() + 1);
+        List<ByteString> pages = new ArrayList<>();
+        for (int from = 0; from < rows.length; from += pageRows) {
+            pages.addAll(encode(slice(page, Arrays.copyOfRange(rows, from, Math.min(rows.length, from + pageRows)))));
+        }
+        return pages;
+    }
+
     /** Some rows, with dictionaries of their own. */
-    private static Page slice(Page page, int from, int to) {
-        int[] rows = IntStream.range(from, to).toArray();
+    private static Page slice(Page page, int[] rows) {
         return new Page(
                 rows.length,
                 page.columns().stream()

@@ -343,6 +343,8 @@ final class Compiler {
         }
         if (isChoice(call)) {
             return choice(call, result -> number(as(result, call.type())));
+        } else if (PlanFunction.HASH_BUCKET.is(call)) {
+            return HashBucketKernels.of(call.arguments().getFirst(), this);
         }
         Expression time = times.call(call);
         return time != null || !call.arguments().stream().allMatch(this::isNumber) ? time : numbers.call(call);
