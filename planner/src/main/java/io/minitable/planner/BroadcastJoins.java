@@ -258,7 +258,7 @@ public final class BroadcastJoins {
                 positions.headSet(columns.size()).stream().map(columns::get).toList(),
                 variables);
         return isOfDimensions(rows)
-                ? new Side(name, new JoinedPlan(Plan.of(rows, variables, origins)), draft.use(), true)
+                ? new Side(name, new JoinedPlan(CanonicalPlan.of(Plan.of(rows, variables, origins))), draft.use(), true)
                 : new Side(name, joined(rows, draft.use().variants()), draft.use(), false);
     }
 

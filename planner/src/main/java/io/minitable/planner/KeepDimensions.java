@@ -71,7 +71,7 @@ final class KeepDimensions {
         }
         String name = "kept_" + ++sideCount;
         var plan = new Plan(readsOf(relation, reads), SideDrafts.asStored(relation, relation.columns(), variables));
-        sides.add(new Side(name, new JoinedPlan(plan), null, true));
+        sides.add(new Side(name, new JoinedPlan(CanonicalPlan.of(plan)), null, true));
         return new Relation.Raw(name, relation.columns());
     }
 

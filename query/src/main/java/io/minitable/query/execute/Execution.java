@@ -248,7 +248,7 @@ final class Execution implements AutoCloseable {
             borrow();
         }
         try {
-            return Optional.of(Rows.of(loans.getFirst().result(query).rows()));
+            return Optional.of(new PageRows(loans.getFirst().result(query)));
         } catch (Unsupported cause) {
             return fallBack(cause.reason());
         } catch (StackOverflowError _) {

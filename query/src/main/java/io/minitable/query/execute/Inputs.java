@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
 import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.protocol.RowBatch;
@@ -14,11 +13,11 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.types.SqlType;
 import io.minitable.types.batch.RowBatches;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.page.PageBuilder;
 import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,7 +181,15 @@ final class Inputs implements AutoCloseable {
             if (!makeRoom(computedBytes)) {
                 throw new Unsupported("memory");
             }
-            return Trees.append(kept, Page.of(types, rowCount, iteratorOf(others.iterator())));
+            var page = new PageBuilder(types, rowCount);
+            for (Feed.Chunk chunk : others) {
+                if (chunk instanceof Feed.Chunk.Encoded(RowBatch batch)) {
+                    page.add(batch);
+                } else {
+                    chunk.iterator().forEachRemaining(page::add);
+                }
+            }
+            return Trees.append(kept, page.finish());
         });
     }
 
@@ -220,10 +227,6 @@ final class Inputs implements AutoCloseable {
 
     private static Stream<Feed.Chunk> chunksOf(Input input) {
         return Stream.generate(input::take).takeWhile(Objects::nonNull);
-    }
-
-    private static Iterator<@Nullable Object[]> iteratorOf(Iterator<Feed.Chunk> chunks) {
-        return Iterators.concat(Iterators.transform(chunks, Feed.Chunk::iterator));
     }
 
     /** Hands over every chunk of every read. */

@@ -2,13 +2,13 @@ package io.minitable.query.fetch;
 
 import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
-import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.planner.Read;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.types.SqlType;
 import io.minitable.types.batch.RowBatches;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.page.PageBatches;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -77,7 +77,7 @@ public interface Feed extends AutoCloseable {
             }
 
             public RowBatch batch() {
-                return RowBatches.of(page.types().stream().map(DuckDbSql::type).toList(), page::rows);
+                return PageBatches.batches(page, Integer.MAX_VALUE).next();
             }
         }
     }

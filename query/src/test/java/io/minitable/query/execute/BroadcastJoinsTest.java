@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.planner.JoinedPlan;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -241,6 +242,20 @@ class BroadcastJoinsTest extends OnCrawlTables {
         tables.allowDimensions("docs", "ranks", "events");
         assertThat(tables.run(template.formatted("").replace("#", ""), "10%", 3))
                 .isEqualTo(tables.unsplit(template.formatted("* 10").replace("#", "TABLESAMPLE BERNOULLI (10)")));
+    }
+
+    @Test
+    void aDimensionIsOneSideForEveryRateAndEveryQueryThatUsesTheSameColumns() {
+        tables.allowDimensions("docs", "events");
+        List<JoinedPlan> sides = Stream.of("100%", "50%", "10%")
+                .flatMap(rate -> Stream.of("count(*)", "avg(score * 2), minitable_low(sum(cost))")
+                        .map(figures -> tables.prepare(
+                                "SELECT hits, " + figures + " FROM docs JOIN events ON bytes = site GROUP BY 1", rate)))
+                .map(query ->
+                        query.joinedPlan(1).orElseThrow().sides().getFirst().plan())
+                .toList();
+
+        assertThat(sides).hasSize(6).containsOnly(sides.getFirst());
     }
 
     @Test

@@ -1,13 +1,12 @@
 package io.minitable.sql.fragment;
 
+import io.minitable.types.batch.EncodedRows;
 import io.minitable.types.batch.RowBatches;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
 /** Compares the rows of two versions of a join's side, whatever their order. */
 record SideRows(Broadcast side) {
     /** A side is like another if no more than one row in this many differs. */
@@ -19,10 +18,9 @@ record SideRows(Broadcast side) {
 
     /** Whether the rows all differ in their first so many columns. */
     boolean areUniqueIn(int columns) {
-        return rows().map(row -> new Row(Arrays.copyOf(row, columns)))
-                        .distinct()
-                        .count()
-                == side.rowCount();
+        var rows = new EncodedRows(side.batches());
+        int[] order = rows.sorted();
+        return IntStream.range(1, order.length).noneMatch(i -> rows.agree(order[i - 1], order[i], columns));
     }
 
     long leastDifference(SideRows other) {
@@ -30,30 +28,32 @@ record SideRows(Broadcast side) {
     }
 
     boolean isLike(SideRows other) {
+        int allowed = side.rowCount() / FEW;
         return equals(other)
-                || (leastDifference(other) * FEW <= side.rowCount()
-                        && differingFrom(other).size() * FEW <= side.rowCount());
+                || (leastDifference(other) <= allowed
+                        && differingFrom(other, allowed + 1).size() <= allowed);
     }
 
     /** The rows that one of the two has more often than the other. */
     List<@Nullable Object[]> differingFrom(SideRows other) {
-        Map<Row, Integer> surplus = HashMap.newHashMap(side.rowCount());
-        rows().forEach(row -> surplus.merge(new Row(row), 1, Integer::sum));
-        other.rows().forEach(row -> surplus.merge(new Row(row), -1, Integer::sum));
-        surplus.values().removeIf(count -> count == 0);
-        return surplus.keySet().stream().<@Nullable Object[]>map(Row::cells).toList();
+        return differingFrom(other, Integer.MAX_VALUE);
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Row(@Nullable Object[] cells) {
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Row row && Arrays.deepEquals(cells, row.cells);
+    private List<@Nullable Object[]> differingFrom(SideRows other, int limit) {
+        var mine = new EncodedRows(side.batches());
+        var theirs = new EncodedRows(other.side.batches());
+        int[] myOrder = mine.sorted();
+        int[] theirOrder = theirs.sorted();
+        List<@Nullable Object[]> differing = new ArrayList<>();
+        for (int i = 0, j = 0; (i < mine.count() || j < theirs.count()) && differing.size() < limit; ) {
+            int order =
+                    i == mine.count() ? 1 : j == theirs.count() ? -1 : mine.compare(myOrder[i], theirs, theirOrder[j]);
+            if (order != 0) {
+                differing.add(order < 0 ? mine.values(myOrder[i]) : theirs.values(theirOrder[j]));
+            }
+            i += order <= 0 ? 1 : 0;
+            j += order >= 0 ? 1 : 0;
         }
-
-        @Override
-        public int hashCode() {
-            return Arrays.deepHashCode(cells);
-        }
+        return differing;
     }
 }

@@ -59,6 +59,16 @@ public final class RowBatchWriter {
         endCell(column);
     }
 
+    /** Begins a row with so many cells that are encoded already. */
+    void addCells(int count, byte[] source, int offset, int length) {
+        try {
+            out.writeRawBytes(source, offset, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        endCell(count - 1);
+    }
+
     /** Adds a list of Java values as its length and then a cell for each. */
     public void addList(int column, @Nullable Object list) {
         try {

@@ -15,6 +15,7 @@ final class DerivedCache {
     private static final int MAX_SHARES = 4;
 
     private final Cache<Object, Entry> entries;
+    private final long maxBytes;
     private final long maxEntryBytes;
 
     interface Entry {
@@ -22,6 +23,7 @@ final class DerivedCache {
     }
 
     DerivedCache(long maxBytes) {
+        this.maxBytes = maxBytes;
         this.maxEntryBytes = Math.min(maxBytes / MAX_SHARES, 1 << 30);
         this.entries = Caffeine.newBuilder()
                 .executor(Runnable::run)
@@ -43,6 +45,10 @@ final class DerivedCache {
     /** Weighs an entry again, if it is still there. */
     void resized(Object key, Entry entry) {
         entries.asMap().replace(key, entry, entry);
+    }
+
+    long maxBytes() {
+        return maxBytes;
     }
 
     /** A running query holds on to its entries even if they are evicted, so each is bounded too. */

@@ -17,8 +17,8 @@ import java.util.function.BiConsumer;
 
 /** One query's join to a small side, whose index is kept for other queries under the side's name. */
 final class Joining {
-    /** What an index takes for a row, beyond its values. */
-    private static final int BYTES_A_ROW = 100;
+    /** The most that an index of one key takes for a row, beyond its values. One of dense integers takes a quarter of that. */
+    private static final int BYTES_A_ROW = 64;
 
     private record Key(String side, List<SqlType> types, List<Boolean> matchNulls) {}
 
@@ -28,7 +28,7 @@ final class Joining {
 
     Joining(Step.Join step, DerivedCache cache) {
         Broadcast rows = step.side();
-        if (rows.bytes() + (long) BYTES_A_ROW * rows.rowCount() > cache.maxEntryBytes()) {
+        if (rows.bytes() + (long) BYTES_A_ROW * rows.rowCount() > cache.maxBytes()) {
             throw new Unsupported("a large side of a join");
         }
         if (step.keys().stream().map(key -> key.value().type()).anyMatch(Joining::hasEqualSpellings)) {
@@ -43,7 +43,7 @@ final class Joining {
         this.side = cache.get(
                 key,
                 SideIndex.class,
-                () -> new SideIndex(SideColumns.of(key.types, rows.batches()), rows.rowCount(), key.matchNulls));
+                () -> new SideIndex(SideColumns.of(key.types, rows), rows.rowCount(), key.matchNulls));
     }
 
     private static boolean hasEqualSpellings(SqlType type) {

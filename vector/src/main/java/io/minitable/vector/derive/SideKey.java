@@ -34,17 +34,23 @@ final class SideKey {
         this.column = column;
         long span = Gather.greatest(column) - Gather.least(column);
         if (column instanceof IntegerColumn numbers) {
-            var ids = new LongIds(numbers.rowCount());
+
             boolean isDirect = span >= 0 && span < Math.max(MAX_DIRECT_SPAN, 4L * numbers.rowCount());
             this.byOffset = Heap.ints(isDirect ? (int) span + 2 : 0);
+            this.byHash = isDirect ? null : new LongIds(numbers.rowCount());
+            int lastId = 0;
             for (int row = 0; row < numbers.rowCount(); row++) {
-                int id = numbers.nulls().get(row) ? 0 : ids.add(numbers.get(row));
-                if (isDirect && id != 0) {
-                    byOffset[(int) (numbers.get(row) - numbers.min())] = id;
+                if (numbers.nulls().get(row)) {
+                    continue;
+                }
+                long number = numbers.get(row);
+                if (byHash != null) {
+                    lastId = Math.max(lastId, byHash.add(number));
+                } else if (byOffset[(int) (number - numbers.min())] == 0) {
+                    byOffset[(int) (number - numbers.min())] = ++lastId;
                 }
             }
-            this.byHash = isDirect ? null : ids;
-            this.count = ids.count() + 1;
+            this.count = lastId + 1;
         } else if (column instanceof CodedColumn coded) {
             this.byOffset = new int[0];
             this.byHash = null;

@@ -30,6 +30,14 @@ public final class ColumnAppender {
         this.values = Heap.longs(expectedRows);
     }
 
+    SqlType type() {
+        return type;
+    }
+
+    Encoding encoding() {
+        return encoding;
+    }
+
     /** Adds a value in the form of SQL or of DuckDB. One that is not of the type is {@link Unsupported}. */
     public void add(@Nullable Object value) {
         if (value == null) {

@@ -32,17 +32,9 @@ public record Page(
 
     /** Of values in the forms of SQL or of DuckDB. */
     public static Page of(List<SqlType> types, int expectedRows, Iterator<@Nullable Object[]> rows) {
-        List<ColumnAppender> columns = types.stream()
-                .map(type -> new ColumnAppender(type, expectedRows))
-                .toList();
-        int rowCount = 0;
-        for (; rows.hasNext(); rowCount++) {
-            var row = rows.next();
-            for (int i = 0; i < columns.size(); i++) {
-                columns.get(i).add(row[i]);
-            }
-        }
-        return new Page(rowCount, columns.stream().map(ColumnAppender::finish).toList());
+        var page = new PageBuilder(types, expectedRows);
+        rows.forEachRemaining(page::add);
+        return page.finish();
     }
 
     public List<SqlType> types() {
