@@ -25,12 +25,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where a shard's blocks are. A large one is a mapped file from the start. A short one stays in memory, and gets a file
- * only if it lives to a checkpoint. So does a large one that the disk has no room for. Any thread may use this.
+ * Where a shard's blocks are. A large one is a mapped file from the start. A few short ones stay in memory, and get a file
+ * only if they live to a checkpoint. So does any that the disk has no room for. Any thread may use this.
  */
 final class BlockFiles {
     private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
     private static final int MIN_MAPPED_BYTES = 256 << 10;
+
+    /** Only a disk that takes no files leaves more than about this in memory. The short chunks of a backfill would, within seconds. */
+    static final long MAX_SHORT_BYTES = 8 << 20;
 
     private final Path folder;
     private final ShardColumns columns;
@@ -59,7 +62,7 @@ final class BlockFiles {
 
     StoredBlock add(BlockWriter written, boolean inBase) {
         long number = lastNumber.incrementAndGet();
-        if (written.sizeBytes() >= MIN_MAPPED_BYTES) {
+        if (written.sizeBytes() >= MIN_MAPPED_BYTES || unwrittenBytes.get() > MAX_SHORT_BYTES) {
             try {
                 write(number, written.pieces());
                 // Such a block will last, and a checkpoint that had to sync it would hold snapshots back.

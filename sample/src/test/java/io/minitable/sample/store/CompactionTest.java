@@ -51,6 +51,23 @@ class CompactionTest {
         }
     }
 
+    /** Held in memory, these chunks would weigh as much as the blocks that stop all merges on a full disk. */
+    @Test
+    void chunksThatComeFasterThanTheyAreMergedAreMergedBeforeAnyCheckpoint() {
+        int keys = 1_200_000;
+        try (var store = new ChurnedShard(folder, keys)) {
+            for (int start = 0; start < keys; start += 5000) {
+                store.snapshot(start, start + 5000);
+            }
+            assertThat(store.gauge("blocks.bytes")).isGreaterThan(16 << 20);
+
+            store.runBackgroundWork();
+
+            assertThat(store.shard.blocks()).hasSizeLessThan(30);
+            store.assertHas(store.moment());
+        }
+    }
+
     @Test
     void aTickAtATimeLeavesFewBlocks() {
         try (var store = new ChurnedShard(folder, 50_000)) {
