@@ -127,7 +127,7 @@ class Cluster:
                 f"-Xlog:safepoint,gc:file={self.work}/logs/{name}.gc:timemillis:filecount=0"]
         if len(self.names[role]) > len(self.sample_cores) and role == "sample":
             java.append("-XX:ActiveProcessorCount=2")
-        java += [given.partition("=")[2] for given in self.arguments.java if given.startswith(role + "=")]
+        java += [given.partition("=")[2] for given in self.arguments.java if given.startswith(role + "=")] or self.collector_options(role)
         settings = [f"node.host={name}", "controller.tablet_replicas=1", "controller.shard_rows=25000000", *self.arguments.set]
         command = ["node", f"--roles={role}", f"--name={name}", f"--data-dir={self.work / name}", f"--port={self.port(name)}",
                    f"--sql-port={self.port(name) + 2}", f"--join={self.join}", *(f"--set={each}" for each in settings)]
@@ -135,6 +135,13 @@ class Cluster:
             self.processes[name] = subprocess.Popen(
                 self.on(cores or self.cores_of(role), command),
                 env=os.environ | {"MINITABLE_JAVA_OPTIONS": " ".join(java)}, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def collector_options(self, role: str) -> list[str]:
+        """Those that the launcher would give such a node on a machine of its own. The JVM that is asked only prints its flags."""
+        probe = f"-Xms32m -Xmx{self.heaps_mb[role]}m -XX:+PrintCommandLineFlags -version"
+        flags = subprocess.check_output([self.minitable, "node", f"--roles={role}", "--listen=0.0.0.0"], text=True,
+                                        env=os.environ | {"MINITABLE_JAVA_OPTIONS": probe}, stderr=subprocess.DEVNULL)
+        return ["-XX:+UseZGC", f"-Xms{self.heaps_mb[role]}m"] if "+UseZGC" in flags else []
 
     def cores_of(self, role: str) -> list[int]:
         return self.sample_cores if role == "sample" else self.other_cores

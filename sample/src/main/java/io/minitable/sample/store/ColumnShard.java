@@ -346,7 +346,8 @@ public final class ColumnShard implements ShardStore {
     /** Does one step of the slow upkeep, and gives whether there was one. */
     boolean compactSome() {
         // What a full disk has no room for would only take the memory that changes need.
-        return files.unwrittenBytes() < 2 * BlockFiles.MAX_SHORT_BYTES && inBackground(() -> upkeep.compactSome(this::copied));
+        return files.unwrittenBytes() < 2 * BlockFiles.MAX_SHORT_BYTES
+                && inBackground(() -> upkeep.compactSome(this::copied));
     }
 
     private void copied(int rows) {

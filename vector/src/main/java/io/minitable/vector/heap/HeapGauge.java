@@ -12,23 +12,24 @@ interface HeapGauge {
 
     long usedBytes();
 
-    /** Without the objects that are new and not huge. */
+    /** Without the objects that were made since the last collection, unless the collector sets them apart as huge. */
     long oldBytes();
 
     /** It rises with each collection, however partial. */
     long collections();
 
-    /** Stops the process until all garbage is gone. */
+    /** Waits until all garbage is gone. Most collectors stop the process meanwhile. */
     void collect();
 
     /** That of this process. */
     final class OfProcess implements HeapGauge {
-        private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+        /** ZGC counts the pauses within a collection too, during which its figures are still those of the last. */
+        private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Pauses"))
+                .toList();
 
-        /** A collector that has no pool for new objects counts all its objects as old. */
-        private final List<MemoryPoolMXBean> oldPools = ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool ->
-                        pool.getType() == MemoryType.HEAP && !pool.getName().matches(".*(Eden|Young).*"))
+        private final List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
                 .toList();
 
         @Override
@@ -43,9 +44,14 @@ interface HeapGauge {
 
         @Override
         public long oldBytes() {
-            return oldPools.stream()
-                    .mapToLong(pool -> pool.getUsage().getUsed())
-                    .sum();
+            return pools.stream().mapToLong(OfProcess::oldBytes).sum();
+        }
+
+        /** ZGC leaves survivors, however large, in the pool of new objects. Of that pool, what the last collection left counts. */
+        private static long oldBytes(MemoryPoolMXBean pool) {
+            boolean isForNewObjects =
+                    pool.getName().contains("Eden") || pool.getName().contains("Young");
+            return (isForNewObjects ? pool.getCollectionUsage() : pool.getUsage()).getUsed();
         }
 
         @Override

@@ -1,0 +1,32 @@
+# The collector of sample servers and gateways
+
+## The problem
+
+On [twenty machines](twenty-shards.md) G1 paused for over 100 ms five times a second in all, and every panel waits for its slowest shard. ZGC had no pauses there, but threads waited up to 2.6 s
+while its heap grew. Neither had been tried with a fixed heap, and two shards on a quiet machine [showed no difference](dashboards-on-kept-results.md). The hosts of those machines took up to half of their CPU.
+
+## Options
+
+`bench/twenty-shards.py real --stages warm,stolen --seconds 45` on 255f98a1, with the collector given by `--java`: 5 million rows on 4 cores with 3.5 GB, and two gateways of 3 GB on 4 more. Half of each of the sample server's cores is stolen.
+Riders were twenty times as many as the script now makes, so a panel of five distinct counts allocates over a gigabyte at once. **Each row is one run,** with its own seed. No panel was missed, and 23 distinct counts agreed with first scans.
+
+| under stolen CPU, ms | age p99 | dashboard p99 | longest stop: sample server; gateway | the sample server's stops in 48 s: sum; over 10 ms |
+| --- | --: | --: | --- | --- |
+| G1, growing | 287 | 7,635 | 315; 238 | 3,344; 49 |
+| G1, fixed, huge pages | 328 | 11,665 | 242; 304 | 3,067; 60 |
+| generational Shenandoah, fixed, huge pages | 197 | 4,047 | 31; 653 | 296; 10 |
+| **ZGC, fixed** | 157 | 1,532 | 61; 128 | 306; 9 |
+
+- G1's longest stops were our own. When the heap may be too full, the engine asks for a full collection. ZGC does that beside the other threads.
+- Shenandoah meets a burst with a full collection that stops everything: 408 ms on the sample server while it warmed up. ZGC stalls only the threads that allocate, there for up to 239 ms.
+- **What is left under ZGC is the time to reach a safepoint,** 55 of the 61 ms. A thread on a stolen core, or one of low priority, holds up all the others. No collector mends that.
+
+## The choice
+
+ZGC with `-Xms` equal to `-Xmx`. It uses all the heap that it may have, so a node gets it only if it listens beyond loopback. A node on loopback shares its machine with the rest of its cluster,
+which covers the demo, local clusters and the tests with one rule. Looking at free memory instead would give nodes that start together the same answer, and a restarted node another collector.
+
+A start commits the heap on one thread. That took about a second for 3.5 GB, but 11 s of CPU for 6 GB that the virtual machine had never touched, which fits the stalls on twenty machines. A replica's twin serves meanwhile.
+The runs above did not touch the pages beforehand, so neither does the launcher. Committing in the background would need ZGC's own file, and was not built.
+
+The engine's [door](../docs/internals/memory.md#the-engines-door) took all of ZGC's young generation for garbage, though large arrays stay there for many cycles. It now counts what the last collection left.
