@@ -14,7 +14,9 @@ final class Plugins {
 
     static List<ControlPlugin> create(ControlContext context) {
         WatermarkKeeper keeper = new WatermarkKeeper(context);
-        return List.of(
-                keeper, new ShardManager(context, keeper), new HistoryKeeper(context), new BackupKeeper(context));
+        ShardManager shards = new ShardManager(context, keeper);
+        HistoryKeeper histories = new HistoryKeeper(context);
+        keeper.learnLossesFrom(histories);
+        return List.of(keeper, shards, histories, new BackupKeeper(context));
     }
 }

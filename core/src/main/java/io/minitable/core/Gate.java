@@ -20,6 +20,9 @@ public enum Gate {
     /** Sample servers own the hash partitions of large results. */
     EXCHANGE(6),
 
+    /** Shards send the difference from a watermark that the gateway names. */
+    DIFFERENCES(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

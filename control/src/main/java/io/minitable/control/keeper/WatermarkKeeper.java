@@ -4,12 +4,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
+import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
+import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
+import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.SampleStatusReply;
@@ -34,6 +37,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Raises watermarks as reports come in, with one command in flight at a time, and serves them. */
 public final class WatermarkKeeper implements ControlPlugin {
@@ -59,6 +63,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final SortedSet<Long> tablesToJudge = new TreeSet<>();
     private final List<Poll> polls = new ArrayList<>();
     private final SortedSet<Long> tablesToRenew = new TreeSet<>();
+    private LongFunction<List<LostWrites>> losses = _ -> List.of();
     private boolean proposing;
     private volatile double oldestAgeSeconds = Double.NaN;
     private boolean leading;
@@ -86,6 +91,11 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .description("Age of the oldest watermark of any table; only the controllers' leader knows it")
                 .baseUnit("seconds")
                 .register(context.environment().meters());
+    }
+
+    /** Tells it where to find each table's lost writes, which gateways must not go on counting. */
+    public void learnLossesFrom(ControlPlugin histories) {
+        losses = tableId -> histories.listedLosses(tableId, KeyRange.ALL);
     }
 
     public Reports reports() {
@@ -327,6 +337,11 @@ public final class WatermarkKeeper implements ControlPlugin {
             return message.build();
         }
         message.setInDoubt(doubts.covers(table));
+        if (Gate.DIFFERENCES.isOpenAt(context.catalog().clusterVersion())) {
+            message.setWrongUntil(losses.apply(tableId).stream()
+                    .mapToLong(loss -> Math.max(loss.getTo(), loss.getNoticedAt()))
+                    .reduce(reports.wrongUntil(tableId), Math::max));
+        }
         for (HashBand hashes : Messages.extents(ready)) {
             List<BandDescriptor> bands = ready.stream()
                     .filter(band -> hashes.encloses(Messages.band(band.getHashes())))

@@ -25,6 +25,7 @@ import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.PushFiltersDown;
@@ -61,32 +62,33 @@ final class LoneGateway implements AutoCloseable {
     }
 
     /** Gives the pages of the shard's answer. */
-    interface Shard extends Shards {
+    interface Shard {
         List<RowBatch> pages(PartialQuery query, Subscription subscription);
+    }
 
-        /** It only tells apart the queries that run at once, and here none do. */
+    private record OneShard(Shard shard, long watermark) implements Shards {
         @Override
-        default long watermark() {
-            return 0;
-        }
-
-        @Override
-        default List<KeyRange> partsOf(Read.Partial read) {
+        public List<KeyRange> partsOf(Read.Partial read) {
             return List.of(KeyRange.ALL);
         }
 
         @Override
-        default List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
-            return List.of(Feed.of(
-                    pages(Fragments.encode(read.fragment()), shards.firstEntry().getValue()).stream()
+        public List<Feed> ask(
+                Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides) {
+            return List.of(
+                    Feed.of(shard
+                            .pages(
+                                    Fragments.encode(read.fragment()),
+                                    shards.firstEntry().getValue())
+                            .stream()
                             .map(page -> Feed.of(new Feed.Chunk.Encoded(page)))
                             .toList()));
         }
     }
 
     /** Asks the shard, in as many rounds as the plan takes. */
-    static Feed fetch(Plan plan, StandingResults results, Shard shard) {
-        return new Rounds(Rounds.DEFAULT_FEW_ROWS, results, shard)
+    static Feed fetch(Plan plan, StandingResults results, Shard shard, long watermark) {
+        return new Rounds(Rounds.DEFAULT_FEW_ROWS, results, new OneShard(shard, watermark))
                 .fetch((Read.Partial) plan.reads().getFirst(), Long.MAX_VALUE);
     }
 

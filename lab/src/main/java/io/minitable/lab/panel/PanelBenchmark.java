@@ -130,7 +130,7 @@ public final class PanelBenchmark implements Callable<Integer> {
                     measure(
                             panel.name() + way,
                             PanelBenchmark::ownCpuMicros,
-                            () -> LoneGateway.fetch(plan, results, asking)));
+                            () -> LoneGateway.fetch(plan, results, asking, now)));
         };
         List<String> scanned = answer.apply("reuse off", (query, known) -> shard.ask(query, known, now, false));
         check(

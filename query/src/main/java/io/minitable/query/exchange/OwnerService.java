@@ -123,7 +123,11 @@ public final class OwnerService {
 
     private SampleView viewOf(SampleQueryRequest request, Catalog catalog, ShardWork work) {
         var watermarks = WatermarkReply.newBuilder();
-        watermarks.addTablesBuilder().setTableId(request.getTableId()).setWatermark(request.getWatermark());
+        watermarks
+                .addTablesBuilder()
+                .setTableId(request.getTableId())
+                .setWatermark(request.getWatermark())
+                .setWrongUntil(request.getSubscription().getPartition().getWrongUntil());
         return new SampleView(
                 new WatermarkReading(watermarks.build(), catalog, cluster.clock(), cluster.nearNodeIds()),
                 request.getWatermark(),

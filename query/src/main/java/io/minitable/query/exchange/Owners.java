@@ -35,7 +35,8 @@ record Owners(Shards shards, Read.Partial read, Scalar by, int count) {
     List<List<Page>> ask(PartitionRequest.Builder wanted, Page like) {
         wanted.setKeys(Messages.of(read.ranges().getFirst()))
                 .setBy(Expressions.encode(by))
-                .setCount(count);
+                .setCount(count)
+                .setWrongUntil(shards.wrongUntil(read));
         int shardCount = shards.partsOf(read).size();
         int first = Math.floorMod(
                 FragmentHashes.shape(Fragments.encode(Layouts.withoutSides(read.fragment()))), shardCount);
@@ -47,7 +48,7 @@ record Owners(Shards shards, Read.Partial read, Scalar by, int count) {
                             .setPartition(wanted.setIndex(index))
                             .build());
         }
-        List<Feed> answers = shards.ask(read, requests);
+        List<Feed> answers = shards.ask(read, requests, List.of());
         try {
             return answers.stream().map(answer -> pagesOf(answer, like)).toList();
         } finally {

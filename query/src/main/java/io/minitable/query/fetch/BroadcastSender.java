@@ -9,9 +9,8 @@ import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.BroadcastCache;
-import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.fragment.Step;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,16 +33,16 @@ final class BroadcastSender {
                 .register(meters);
     }
 
-    /** Asks for the first page, and again if the server first needs the fragment's broadcasts. */
-    CompletableFuture<QueryPage> ask(String address, Fragment fragment, Supplier<CompletableFuture<QueryPage>> query) {
-        if (fragment.joins().isEmpty()) {
+    /** Asks for the first page, and again if the server first needs the broadcasts that the query names. */
+    CompletableFuture<QueryPage> ask(
+            String address, List<Broadcast> sides, Supplier<CompletableFuture<QueryPage>> query) {
+        if (sides.isEmpty()) {
             return query.get();
         }
         return query.get()
                 .exceptionallyCompose(failure ->
                         MinitableException.from(failure).is(BroadcastCache.MISSING)
-                                ? CompletableFuture.allOf(fragment.joins().stream()
-                                                .map(Step.Join::side)
+                                ? CompletableFuture.allOf(sides.stream()
                                                 .map(side -> deliver(new Delivery(address, side)))
                                                 .toArray(CompletableFuture<?>[]::new))
                                         .thenCompose(_ -> query.get())

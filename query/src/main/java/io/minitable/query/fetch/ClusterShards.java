@@ -1,10 +1,12 @@
 package io.minitable.query.fetch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.Gate;
 import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.sql.fragment.Broadcast;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,8 +30,18 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
     }
 
     @Override
-    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
-        return view.work().await(() -> fetcher.ask(read, shards, view, cancellation));
+    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides) {
+        return view.work().await(() -> fetcher.ask(read, shards, earlierSides, view, cancellation));
+    }
+
+    @Override
+    public boolean giveDifferences() {
+        return Gate.DIFFERENCES.isOpenAt(view.reading().catalog().clusterVersion());
+    }
+
+    @Override
+    public long wrongUntil(Read.Partial read) {
+        return view.reading().wrongUntil(read.table().id());
     }
 
     @Override

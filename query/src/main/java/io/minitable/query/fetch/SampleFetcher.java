@@ -17,8 +17,10 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.FragmentHashes;
 import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.fragment.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -105,14 +107,22 @@ public final class SampleFetcher {
 
     /** See {@link Shards#ask}. */
     List<Feed> ask(
-            Read.Partial read, Map<Integer, Subscription> subscriptions, SampleView view, Cancellation cancellation) {
+            Read.Partial read,
+            Map<Integer, Subscription> subscriptions,
+            List<Broadcast> earlierSides,
+            SampleView view,
+            Cancellation cancellation) {
         List<SampleView.Part> parts = view.partsOf(read);
         PartialQuery query = Fragments.encode(read.fragment());
+        List<Broadcast> sides = Stream.concat(
+                        read.fragment().joins().stream().map(Step.Join::side), earlierSides.stream())
+                .distinct()
+                .toList();
         int rotation =
                 new SplittableRandom(Objects.hash(String.valueOf(read.rate()), FragmentHashes.family(query))).nextInt();
         List<ShardRead> reads = subscriptions.keySet().stream()
                 .map(i -> new ShardRead(
-                        read, query, requireNonNull(subscriptions.get(i)), view, parts.get(i), rotation + i))
+                        read, query, sides, requireNonNull(subscriptions.get(i)), view, parts.get(i), rotation + i))
                 .toList();
         if (reads.size() == 1) {
             return List.of(reads.getFirst().run(cancellation));
@@ -164,6 +174,7 @@ public final class SampleFetcher {
     private final class ShardRead {
         private final Read.Partial read;
         private final PartialQuery query;
+        private final List<Broadcast> sides;
         private final Subscription subscription;
         private final SampleView view;
         private final SampleView.Part part;
@@ -183,12 +194,14 @@ public final class SampleFetcher {
         ShardRead(
                 Read.Partial read,
                 PartialQuery query,
+                List<Broadcast> sides,
                 Subscription subscription,
                 SampleView view,
                 SampleView.Part part,
                 int rotation) {
             this.read = read;
             this.query = query;
+            this.sides = sides;
             this.subscription = subscription;
             this.view = view;
             this.part = part;
@@ -270,7 +283,7 @@ public final class SampleFetcher {
                     server,
                     id -> broadcasts.ask(
                             server.address(),
-                            read.fragment(),
+                            sides,
                             () -> send(request.setQueryId(id).build(), server))));
             return running.getLast();
         }

@@ -3,6 +3,7 @@ package io.minitable.query.fetch;
 import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
+import io.minitable.sql.fragment.Broadcast;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,8 +16,22 @@ public interface Shards {
     /** The keys of a read that each of its shards has. A shard is known by its place in this list. */
     List<KeyRange> partsOf(Read.Partial read);
 
-    /** Runs a read on some of its shards, and blocks until each has answered in full. The answers are in the order of the shards. */
-    List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards);
+    /**
+     * Runs a read on some of its shards, and blocks until each has answered in full. The answers are in the order of the shards.
+     *
+     * @param earlierSides the sides of the joins that the subscriptions' baselines name
+     */
+    List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides);
+
+    /** Whether they understand a signed subscription and a baseline, which those of release 0.5 do not. */
+    default boolean giveDifferences() {
+        return true;
+    }
+
+    /** The read's rows at this watermark or an earlier one may have been found wrong since they were served. */
+    default long wrongUntil(Read.Partial read) {
+        return 0;
+    }
 
     /** Throws if the query is no longer wanted. */
     default void check() {}
@@ -30,6 +45,6 @@ public interface Shards {
     default Feed rowsOf(Read.Partial read) {
         NavigableMap<Integer, Subscription> all = new TreeMap<>();
         partsOf(read).forEach(_ -> all.put(all.size(), Subscription.getDefaultInstance()));
-        return Feed.of(ask(read, all));
+        return Feed.of(ask(read, all, List.of()));
     }
 }

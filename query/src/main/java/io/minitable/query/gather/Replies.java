@@ -6,6 +6,7 @@ import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
+import io.minitable.sql.fragment.Broadcast;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,7 +31,7 @@ final class Replies implements AutoCloseable {
     }
 
     /** Asks some shards, perhaps again. */
-    void ask(IntStream numbers, IntFunction<Subscription> subscriptions) {
+    void ask(IntStream numbers, IntFunction<Subscription> subscriptions, List<Broadcast> earlierSides) {
         NavigableMap<Integer, Subscription> asked = new TreeMap<>();
         numbers.forEach(shard -> asked.put(shard, subscriptions.apply(shard)));
         if (asked.isEmpty()) {
@@ -40,7 +41,7 @@ final class Replies implements AutoCloseable {
                 .map(replies::remove)
                 .filter(Objects::nonNull)
                 .forEach(earlier -> earlier.chunks.close());
-        List<Feed> feeds = shards.ask(read, asked);
+        List<Feed> feeds = shards.ask(read, asked, earlierSides);
         try {
             Iterator<Integer> senders = asked.keySet().iterator();
             for (Feed feed : feeds) {
@@ -57,6 +58,10 @@ final class Replies implements AutoCloseable {
 
     Reply of(int shard) {
         return requireNonNull(replies.get(shard));
+    }
+
+    boolean has(Predicate<Reply> test) {
+        return replies.values().stream().anyMatch(test);
     }
 
     IntStream shardsWhose(Predicate<Reply> test) {

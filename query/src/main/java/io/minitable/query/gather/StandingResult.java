@@ -38,29 +38,33 @@ final class StandingResult {
 
     int rowsPauseLeft;
 
+    /** Whether a sum of floats has cancelled so far that subtracting from it lost its digits. Each shard's totals are then kept apart. */
+    boolean hasCancellingSums;
+
     @Nullable
     Copy copy;
 
-    /** The groups of these shards, and who has them on loan. */
+    /** The groups of all the shards, and who has them on loan. */
     static final class Copy {
-        final List<KeyRange> parts;
         final MergedGroups groups;
         final @Nullable SummaryColumns summaries;
         Loan loan;
 
-        /** Null if another query could not have been given the same, as with {@code random()}. */
+        /** The version that the groups have. Null if they are empty, or if a shard sent plain rows, as it does for {@code random()}. */
         @Nullable
         Fetch latest;
 
-        Copy(List<KeyRange> parts, Fragment fragment, @Nullable SummaryColumns summaries, MemoryAccount memory) {
-            this.parts = parts;
-            this.groups = new MergedGroups(fragment, parts.size(), summaries);
+        /** The earliest watermark that the groups have had. Whatever was wrong then is still in them. */
+        long earliestWatermark = Long.MAX_VALUE;
+
+        Copy(MergedGroups groups, @Nullable SummaryColumns summaries, MemoryAccount memory) {
+            this.groups = groups;
             this.summaries = summaries;
             this.loan = new Loan(memory);
         }
     }
 
-    record Fetch(Table.Stored table, Fragment fragment, long watermark, long endNanos) {}
+    record Fetch(Table.Stored table, List<KeyRange> parts, Fragment fragment, long watermark, long endNanos) {}
 
     void noteLackOfRoom() {
         lackedRoom = true;

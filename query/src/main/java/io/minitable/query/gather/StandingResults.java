@@ -49,7 +49,7 @@ public final class StandingResults {
         SHARED
     }
 
-    /** What reads must have in common, beside their form. It only finds a result: the shards' versions decide what is still true. */
+    /** What reads must have in common, beside their form. Shards check that a baseline has the form of their query. */
     private record Scope(
             long tableId,
             Sampling by,

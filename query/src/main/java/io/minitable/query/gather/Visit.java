@@ -1,13 +1,17 @@
 package io.minitable.query.gather;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.planner.Read;
+import io.minitable.protocol.Baseline;
 import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.SampleFetcher;
 import io.minitable.query.fetch.Shards;
 import io.minitable.query.gather.Replies.Reply;
 import io.minitable.query.gather.StandingResult.Copy;
@@ -16,15 +20,20 @@ import io.minitable.query.gather.StandingResults.Outcome;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.scan.ShapeCache;
 import io.minitable.vector.scan.Unsupported;
+import io.minitable.vector.standing.MergedGroups;
 import io.minitable.vector.standing.RowsAsChanges;
 import io.minitable.vector.standing.SummaryColumns;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,19 +103,15 @@ final class Visit implements AutoCloseable {
             return shards.rowsOf(read.with(fragment));
         }
         try (var replies = new Replies(read.with(fragment), shards)) {
-            Copy copy = copyFor(fragment, () -> null);
-            if (isShared(copy, fragment)) {
-                return lend(copy);
-            }
-            askForChanges(replies, copy, maxGroups);
-            if (replies.shardsWhose(Reply::isRows).findAny().isEmpty()) {
-                merge(replies, copy, fragment);
+            Copy copy = update(replies, fragment, maxGroups, null);
+            if (copy != null) {
                 result.rowsPause = 0;
                 return lend(copy);
             }
-            replies.ask(replies.shardsWhose(reply -> !reply.isRows()), _ -> Subscription.getDefaultInstance());
+            replies.ask(
+                    replies.shardsWhose(reply -> !reply.isRows()), _ -> Subscription.getDefaultInstance(), List.of());
             turnToRows();
-            owner.count(Outcome.ROWS, copy.parts.size());
+            owner.count(Outcome.ROWS, shards.partsOf(read).size());
             return replies.handOver();
         } catch (Rounds.NoRoom _) {
             turnToRows();
@@ -122,21 +127,8 @@ final class Visit implements AutoCloseable {
 
     /** Updates the groups of a fragment with states. A shard that has more than so many sends those of the fragment's top. */
     Copy summarized(Fragment fragment, int maxGroups, Supplier<SummaryColumns> summaries) {
-        Copy copy = copyFor(fragment, summaries);
-        if (isShared(copy, fragment)) {
-            return copy;
-        }
         try (var replies = new Replies(read.with(fragment), shards)) {
-            askForChanges(replies, copy, maxGroups);
-            if (!replies.shardsWhose(Reply::isWhole).allMatch(copy.groups::canReplace)) {
-                replies.ask(
-                        replies.shardsWhose(reply -> !reply.isWhole()),
-                        _ -> Subscription.newBuilder().setMaxGroups(maxGroups).build());
-                result.forgetGroups();
-                copy = copyFor(fragment, summaries);
-            }
-            merge(replies, copy, fragment);
-            return copy;
+            return requireNonNull(update(replies, fragment, maxGroups, summaries));
         }
     }
 
@@ -144,54 +136,108 @@ final class Visit implements AutoCloseable {
         return copy.loan.lend(copy.groups.page());
     }
 
-    private Copy copyFor(Fragment fragment, Supplier<? extends @Nullable SummaryColumns> summaries) {
+    /** Brings the groups to this query's version. Without summaries it leaves plain rows in the replies, and gives null if there are any. */
+    private @Nullable Copy update(
+            Replies replies, Fragment fragment, int maxGroups, @Nullable Supplier<SummaryColumns> summaries) {
         List<KeyRange> parts = shards.partsOf(read);
-        Copy copy = result.copy;
-        if (copy == null || !copy.parts.equals(parts)) {
-            result.forgetGroups();
-            try {
-                copy = new Copy(parts, fragment, summaries.get(), owner.memory());
-            } catch (Unsupported _) {
-                throw new Rounds.NoRoom(
-                        SqlState.LIMIT_EXCEEDED.error("groups with such keys cannot be merged in memory"));
-            }
-            result.copy = copy;
+        Copy copy = copyFor(fragment, parts, summaries);
+        if (isShared(copy, fragment, parts)) {
+            owner.count(Outcome.SHARED, parts.size());
+            return copy;
         }
+        BooleanSupplier leavesRows = () -> summaries == null && replies.has(Reply::isRows);
+        ask(replies, IntStream.range(0, parts.size()), copy, fragment, maxGroups);
+        if (copy.latest != null
+                && replies.has(Reply::isWhole)
+                && !copy.groups.canReplaceParts()
+                && !leavesRows.getAsBoolean()) {
+            result.forgetGroups();
+            copy = copyFor(fragment, parts, summaries);
+            ask(replies, replies.shardsWhose(reply -> !reply.isWhole()), copy, fragment, maxGroups);
+        }
+        if (leavesRows.getAsBoolean()) {
+            return null;
+        }
+        if (!merge(replies, parts.size(), copy, fragment)) {
+            result.hasCancellingSums = true;
+            return update(replies, fragment, maxGroups, summaries);
+        }
+        copy.earliestWatermark = Math.min(copy.earliestWatermark, shards.watermark());
+        copy.latest = replies.has(Reply::isRows)
+                ? null
+                : new Fetch(read.table(), parts, fragment, shards.watermark(), System.nanoTime());
         return copy;
     }
 
-    private boolean isShared(Copy copy, Fragment fragment) {
-        Fetch latest = copy.latest;
-        boolean isShared = latest != null
-                && latest.endNanos() - arrivalNanos > 0
-                && latest.equals(new Fetch(read.table(), fragment, shards.watermark(), latest.endNanos()));
-        if (isShared) {
-            owner.count(Outcome.SHARED, copy.parts.size());
+    /** The kept groups if they can be updated, and otherwise empty ones. */
+    private Copy copyFor(Fragment fragment, List<KeyRange> parts, @Nullable Supplier<SummaryColumns> summaries) {
+        boolean isSigned = shards.giveDifferences()
+                && !result.hasCancellingSums
+                && fragment.aggregates().stream().allMatch(PartialAggregate::isAdditive);
+        Copy copy = result.copy;
+        if (copy != null
+                && copy.latest != null
+                && copy.earliestWatermark > shards.wrongUntil(read)
+                && copy.groups.isSigned() == isSigned
+                && copy.groups.follow(parts)) {
+            return copy;
         }
-        return isShared;
+        result.forgetGroups();
+        try {
+            SummaryColumns columns = summaries == null ? null : summaries.get();
+            result.copy = new Copy(new MergedGroups(fragment, parts, isSigned, columns), columns, owner.memory());
+            return result.copy;
+        } catch (Unsupported _) {
+            throw new Rounds.NoRoom(SqlState.LIMIT_EXCEEDED.error("groups with such keys cannot be merged in memory"));
+        }
     }
 
-    private static void askForChanges(Replies replies, Copy copy, int maxGroups) {
-        replies.ask(
-                IntStream.range(0, copy.parts.size()),
-                shard -> Subscription.newBuilder()
-                        .setKnown(copy.groups.versionOf(shard))
-                        .setMaxGroups(maxGroups)
-                        .build());
+    /** Whether another query has fetched just what this one wants, while this one waited. */
+    private boolean isShared(Copy copy, Fragment fragment, List<KeyRange> parts) {
+        Fetch latest = copy.latest;
+        return latest != null
+                && latest.endNanos() - arrivalNanos > 0
+                && !copy.groups.hasChanges()
+                && latest.equals(new Fetch(read.table(), parts, fragment, shards.watermark(), latest.endNanos()));
     }
 
-    private void merge(Replies replies, Copy copy, Fragment fragment) {
+    /** Asks some shards for the difference from the copy's version, or for everything if it has none. */
+    private void ask(Replies replies, IntStream numbers, Copy copy, Fragment fragment, int maxGroups) {
+        var subscription = Subscription.newBuilder().setMaxGroups(maxGroups).setIsSigned(copy.groups.isSigned());
+        Fetch known = copy.latest;
+        if (known == null || !shards.giveDifferences()) {
+            replies.ask(numbers, _ -> subscription.build(), List.of());
+            return;
+        }
+        var baseline = Baseline.newBuilder().setWatermark(known.watermark());
+        if (!known.fragment().equals(fragment)) {
+            baseline.setQuery(Fragments.encode(known.fragment()));
+        }
+        try {
+            replies.ask(
+                    numbers,
+                    shard -> subscription
+                            .setBaseline(baseline.setLacksTotals(copy.groups.lacksTotals(shard)))
+                            .build(),
+                    known.fragment().joins().stream().map(Step.Join::side).toList());
+        } catch (SampleFetcher.Unanswered failure) {
+            // A replica waits to reach a later baseline, and never does if the cluster has gone back in time.
+            if (known.watermark() > shards.watermark()) {
+                result.forgetGroups();
+            }
+            throw failure;
+        }
+    }
+
+    /** It drops the groups if it fails, or if they are no longer sure, and then gives false. */
+    private boolean merge(Replies replies, int shardCount, Copy copy, Fragment fragment) {
         boolean isMerged = false;
         try {
-            List<GroupChanges> answers = IntStream.range(0, copy.parts.size())
+            List<GroupChanges> answers = IntStream.range(0, shardCount)
                     .mapToObj(shard -> changesOf(replies.of(shard), fragment))
                     .toList();
-            isMerged = Claimant.run(
-                    () -> {
-                        apply(answers, copy);
-                        return true;
-                    },
-                    Visit::noRoom);
+            isMerged = Claimant.run(() -> apply(answers, copy), Visit::noRoom);
+            return isMerged;
         } finally {
             answerBytes = 0;
             pairBytes = 0;
@@ -199,12 +245,9 @@ final class Visit implements AutoCloseable {
                 result.forgetGroups();
             }
         }
-        copy.latest = replies.shardsWhose(Reply::isRows).findAny().isPresent()
-                ? null
-                : new Fetch(read.table(), fragment, shards.watermark(), System.nanoTime());
     }
 
-    private void apply(List<GroupChanges> answers, Copy copy) {
+    private boolean apply(List<GroupChanges> answers, Copy copy) {
         copy.groups.apply(answers, this::makeRoom);
         if (copy.groups.hasChanges() && copy.loan.hasReaders()) {
             long bytes = copy.groups.page().sizeBytes();
@@ -213,7 +256,7 @@ final class Visit implements AutoCloseable {
             copy.loan = new Loan(owner.memory());
             copy.groups.detach();
         }
-        copy.groups.settle(shards::check);
+        return copy.groups.settle(shards::check);
     }
 
     private static Rounds.NoRoom noRoom() {
@@ -279,11 +322,14 @@ final class Visit implements AutoCloseable {
         }
     }
 
-    /** A shape holds on to two copies of the fragment. */
+    /** A shape holds on to three copies of the fragment. */
     private long overheadBytes() {
         Fragment fragment = read.fragment();
-        int shardCount = result.copy == null ? 0 : result.copy.parts.size();
-        return 2 * Trees.heapBytes(fragment.scalars())
+        Fetch latest = result.copy == null ? null : result.copy.latest;
+        int shardCount = latest == null || requireNonNull(result.copy).groups.isSigned()
+                ? 1
+                : latest.parts().size();
+        return 3 * Trees.heapBytes(fragment.scalars())
                 + (long) COLUMN_BYTES
                         * (shardCount + 2)
                         * (fragment.outputs().size() + fragment.aggregates().size() + 1);

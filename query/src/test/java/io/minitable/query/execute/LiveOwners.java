@@ -10,6 +10,7 @@ import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
 import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.fragment.Broadcast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,10 +77,10 @@ final class LiveOwners implements Shards {
     }
 
     @Override
-    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> asked) {
+    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> asked, List<Broadcast> earlierSides) {
         List<Feed> answers = asked.values().stream().anyMatch(Subscription::hasPartition)
                 ? asked.entrySet().stream().map(each -> askOwner(read, each)).toList()
-                : shards.ask(read, asked);
+                : shards.ask(read, asked, earlierSides);
         return answers.stream().map(this::counted).toList();
     }
 

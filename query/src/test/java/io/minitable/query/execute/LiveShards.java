@@ -1,17 +1,21 @@
 package io.minitable.query.execute;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.duckdb.worker.WorkerOptions;
 import io.minitable.planner.Read;
+import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
 import io.minitable.scheduling.Requester;
+import io.minitable.sql.fragment.Broadcast;
+import io.minitable.sql.fragment.BroadcastCache;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.fragment.Step;
@@ -25,6 +29,7 @@ import io.minitable.vector.scan.Unsupported;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The shards of a {@link LiveTable} on two servers, which run the real executor and count what they do. */
@@ -43,6 +49,7 @@ final class LiveShards implements Shards, AutoCloseable {
     private final EngineWorkers workers;
     private final Derivations derivations;
     private final ScanExecutor[] servers = {newServer(), newServer()};
+    private final long[] floors = new long[servers.length];
     private final List<KeyRange> parts = new ArrayList<>();
     private final Set<KeyRange> onSecondServer = new HashSet<>();
 
@@ -51,6 +58,8 @@ final class LiveShards implements Shards, AutoCloseable {
 
     LiveTable table;
     long watermark;
+    long wrongUntil;
+    boolean giveDifferences = true;
 
     /** Run between a shard's units of work, between the gateway's, and before the gateway gets its replies. Each may throw. */
     Runnable atShard = () -> {};
@@ -62,6 +71,7 @@ final class LiveShards implements Shards, AutoCloseable {
     final AtomicLong requests = new AtomicLong();
     final AtomicLong rowsSent = new AtomicLong();
     final AtomicLong bytesSent = new AtomicLong();
+    final AtomicLongMap<KeyRange> bytesByShard = AtomicLongMap.create();
     final AtomicLong rowsRead = new AtomicLong();
     final AtomicLong groupsRanked = new AtomicLong();
     final AtomicLong queued = new AtomicLong();
@@ -84,6 +94,10 @@ final class LiveShards implements Shards, AutoCloseable {
     void load(LiveTable rows) {
         table = rows;
         watermark = rows.now();
+        wrongUntil = 0;
+        giveDifferences = true;
+        Arrays.fill(floors, 0);
+        onSecondServer.clear();
         parts.clear();
         parts.add(KeyRange.ALL);
         restart(0);
@@ -100,6 +114,18 @@ final class LiveShards implements Shards, AutoCloseable {
         servers[server] = newServer();
     }
 
+    /** Has a server forget all the changes so far. */
+    void fold(int server) {
+        floors[server] = table.now();
+    }
+
+    void mergeFirstTwo() {
+        if (parts.size() > 1) {
+            parts.addFirst(new KeyRange(
+                    parts.removeFirst().start(), parts.removeFirst().end()));
+        }
+    }
+
     void split(double share) {
         Key key = table.keyAt(share);
         int shard = Iterables.indexOf(parts, part -> part.contains(key));
@@ -108,16 +134,26 @@ final class LiveShards implements Shards, AutoCloseable {
         }
     }
 
-    void failOver(RandomGenerator random) {
+    /** Has the other replica answer for some shard, and gives that. */
+    KeyRange failOver(RandomGenerator random) {
         KeyRange part = parts.get(random.nextInt(parts.size()));
         if (!onSecondServer.remove(part)) {
             onSecondServer.add(part);
         }
+        return part;
+    }
+
+    /** The same, from the first server to the second, which has just started. Any other shard is back on the first. */
+    KeyRange failOverToColdReplica(RandomGenerator random) {
+        restart(1);
+        onSecondServer.clear();
+        return failOver(random);
     }
 
     void resetCounts() {
         Stream.of(scans, requests, rowsSent, bytesSent, rowsRead, groupsRanked, queued)
                 .forEach(count -> count.set(0));
+        bytesByShard.clear();
     }
 
     @Override
@@ -128,6 +164,16 @@ final class LiveShards implements Shards, AutoCloseable {
     @Override
     public List<KeyRange> partsOf(Read.Partial read) {
         return List.copyOf(parts);
+    }
+
+    @Override
+    public boolean giveDifferences() {
+        return giveDifferences;
+    }
+
+    @Override
+    public long wrongUntil(Read.Partial read) {
+        return wrongUntil;
     }
 
     @Override
@@ -142,15 +188,22 @@ final class LiveShards implements Shards, AutoCloseable {
     }
 
     @Override
-    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
+    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides) {
         List<Feed> answers = new ArrayList<>();
         // A large side travels apart from its fragment.
         Iterator<Step.Join> joins = read.fragment().joins().iterator();
         Fragment sent = Fragments.decode(Fragments.encode(read.fragment()))
                 .mapJoins(join -> join.withSide(joins.next().side()));
+        var sides = new BroadcastCache(Long.MAX_VALUE);
+        earlierSides.forEach(side -> IntStream.range(0, side.batches().size())
+                .forEach(index -> sides.add(BroadcastBatch.newBuilder()
+                        .setName(side.name())
+                        .setIndex(index)
+                        .setRows(side.batches().get(index))
+                        .build())));
         shards.forEach((shard, subscription) -> {
             List<RowBatch> pages = run(read, parts.get(shard), atShard, query -> {
-                Results results = query.runWithReuse(sent, 0, subscription);
+                Results results = query.runWithReuse(sent, 0, withSides(subscription, sides));
                 scans.addAndGet(results.reused() ? 0 : 1);
                 rowsRead.addAndGet(query.rowsTaken());
                 groupsRanked.addAndGet(query.groupsTaken());
@@ -158,12 +211,22 @@ final class LiveShards implements Shards, AutoCloseable {
             });
             requests.incrementAndGet();
             rowsSent.addAndGet(pages.stream().mapToLong(RowBatch::getRowCount).sum());
-            bytesSent.addAndGet(
-                    pages.stream().mapToLong(RowBatch::getSerializedSize).sum());
+            long bytes = pages.stream().mapToLong(RowBatch::getSerializedSize).sum();
+            bytesSent.addAndGet(bytes);
+            bytesByShard.addAndGet(parts.get(shard), bytes);
             answers.add(feedOf(pages));
         });
         atReply.run();
         return answers;
+    }
+
+    private static Subscription withSides(Subscription subscription, BroadcastCache sides) {
+        Subscription.Builder complete = subscription.toBuilder();
+        if (subscription.getBaseline().hasQuery()) {
+            complete.getBaselineBuilder()
+                    .setQuery(sides.complete(subscription.getBaseline().getQuery()));
+        }
+        return complete.build();
     }
 
     /** The rows of one scan of the whole table, for which nothing is kept or reused. */
@@ -173,10 +236,11 @@ final class LiveShards implements Shards, AutoCloseable {
 
     private List<RowBatch> run(
             Read.Partial read, KeyRange keys, Runnable checkpoint, Function<ScanExecutor.Query, Results> start) {
-        ShardView view = named.getOrDefault(read.table().name(), table).view(keys, read.rate(), watermark);
+        int server = onSecondServer.contains(keys) ? 1 : 0;
+        ShardView view =
+                named.getOrDefault(read.table().name(), table).view(keys, read.rate(), watermark, floors[server]);
         try (QueryDeriver deriver = derivations.open();
-                ScanExecutor.Query query = servers[onSecondServer.contains(keys) ? 1 : 0].open(
-                        view, deriver, Requester.UNKNOWN, checkpoint)) {
+                ScanExecutor.Query query = servers[server].open(view, deriver, Requester.UNKNOWN, checkpoint)) {
             Results results = start.apply(query);
             List<RowBatch> pages = new ArrayList<>();
             do {

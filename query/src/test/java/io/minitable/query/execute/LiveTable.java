@@ -67,6 +67,9 @@ final class LiveTable {
     private final int ids;
     private long now;
 
+    /** The blocks show every change after this. */
+    private long historyFrom;
+
     /** Is added to the numbers of new rows, so that quantiles can be made to move. */
     private int level;
 
@@ -74,6 +77,15 @@ final class LiveTable {
 
     LiveTable(int ids, RandomGenerator random) {
         this(SCHEMA, ids, table -> table::row, random);
+    }
+
+    /** The rows of a sample that was filled anew, some time after another's last write. */
+    LiveTable(int ids, RandomGenerator random, LiveTable earlier) {
+        this(ids, random);
+        deleteIf(_ -> true);
+        now = earlier.now + 2;
+        write(LongStream.range(0, ids), PRESENT);
+        historyFrom = now;
     }
 
     /** Any other table. A row that is written again has the same values. */
@@ -93,6 +105,10 @@ final class LiveTable {
 
     long now() {
         return now;
+    }
+
+    long historyFrom() {
+        return historyFrom;
     }
 
     /** Those of the latest timestamp. */
@@ -175,8 +191,13 @@ final class LiveTable {
                 random.nextInt(9) > 0);
     }
 
-    ShardView view(KeyRange keys, Rate rate, long at) {
-        var band = new BandBlocks(origin, now, HashBand.ALL, 0, List.copyOf(blocks));
-        return new ShardView(columns.schema(), new ShardView.Scope(keys, rate.lastHash(), at), List.of(band), () -> {});
+    /** As a replica sees it that has forgotten the changes up to its floor. */
+    ShardView view(KeyRange keys, Rate rate, long at, long floor) {
+        var band = new BandBlocks(
+                origin, now, HashBand.ALL, Math.min(at, Math.max(floor, historyFrom)), List.copyOf(blocks));
+        var scope = new ShardView.Scope(keys, rate.lastHash(), Math.max(now, at));
+        return new ShardView(columns.schema(), scope, List.of(band), () -> {})
+                .rewoundTo(at)
+                .orElseThrow();
     }
 }

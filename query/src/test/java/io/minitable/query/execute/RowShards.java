@@ -9,6 +9,7 @@ import io.minitable.query.fetch.Shards;
 import io.minitable.query.gather.Rounds;
 import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.fragment.Broadcast;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -27,7 +28,7 @@ record RowShards(int count, Function<Read.Partial, List<Feed>> answers) implemen
     }
 
     @Override
-    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
+    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides) {
         return shards.keySet().stream().map(answers.apply(read)::get).toList();
     }
 

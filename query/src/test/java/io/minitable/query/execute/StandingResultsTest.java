@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Unsettled;
@@ -161,10 +162,14 @@ class StandingResultsTest {
         for (int step = 0; step < 20; step++) {
             churn(random.nextInt(8) == 0 ? 1_500 : random.nextInt(30));
             disturb(random);
-            shards.watermark = Math.max(1, shards.table.now() - random.nextInt(3));
+            shards.watermark =
+                    Math.max(Math.max(1, shards.table.historyFrom()), shards.table.now() - random.nextInt(3));
             for (String panel : panels) {
                 Gateway gateway = gateways.get(random.nextInt(5) / 2);
                 String sql = RandomPanels.at(panel, 120L * step - random.nextInt(200));
+                if (random.nextBoolean()) {
+                    shards.failOver(random);
+                }
                 if (random.nextInt(6) == 0) {
                     failOnce(random, () -> gateway.check(sql, rate, Variant.WHOLE));
                 }
@@ -213,12 +218,118 @@ class StandingResultsTest {
         }
     }
 
+    /** Two gateways ask the same. Between their requests some shard changes its replica, to one that has never seen the panel. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aChangeOfOneShardsReplicaMakesNoOtherShardSendMore(int seed) {
+        var random = new SplittableRandom(seed);
+        load(2_000, random);
+        for (String panel :
+                Stream.generate(new RandomPanels(random)::panel).limit(3).toList()) {
+            var calm = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+            var disturbed = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+            for (int step = 0; step < 4; step++) {
+                String sql = RandomPanels.at(panel, 60L * step);
+                churn(random.nextInt(30));
+                shards.resetCounts();
+                calm.check(sql);
+                Map<KeyRange, Long> expected = Map.copyOf(shards.bytesByShard.asMap());
+                KeyRange moved = step == 0 ? null : shards.failOverToColdReplica(random);
+                shards.resetCounts();
+                disturbed.check(sql);
+                shards.bytesByShard.asMap().forEach((shard, bytes) -> {
+                    if (moved != null && !shard.equals(moved)) {
+                        assertThat(bytes).as(sql).isLessThanOrEqualTo(expected.get(shard));
+                    }
+                });
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT host, count(*), sum(wei), avg(score) FILTER (WHERE ok) FROM clicks WHERE # GROUP BY 1",
+                "SELECT kind, avg(timestamptz '{now}' - at), count(DISTINCT visitor) FROM clicks WHERE # GROUP BY 1",
+                "SELECT ok, percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM clicks WHERE # GROUP BY 1"
+            })
+    void countsSumsAndCountedValuesOutlastFailoversRestartsSplitsAndMergesWithNoScan(String panel) {
+        var random = new SplittableRandom(8);
+        load(20_000, random);
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        IntFunction<String> sql = step -> RandomPanels.at(panel.replace("#", RandomPanels.WINDOW), 10L * step);
+        gateway.check(sql.apply(0));
+        double wholes = gateway.answers("whole");
+        List<Runnable> events = List.of(
+                () -> shards.failOver(random),
+                () -> shards.split(0.5),
+                () -> IntStream.of(0, 1).forEach(shards::restart),
+                shards::mergeFirstTwo);
+        shards.resetCounts();
+        for (int step = 0; step < events.size(); step++) {
+            churn(20);
+            events.get(step).run();
+            gateway.check(sql.apply(step + 1));
+        }
+        assertThat(shards.scans).hasValue(0);
+        assertThat(gateway.answers("whole")).isEqualTo(wholes);
+    }
+
+    @Test
+    void besideAnExtremeASplitScansOnlyItsOwnShardAndNoValuesAreSentAgain() {
+        String sql = "SELECT kind, max(bytes), count(DISTINCT visitor) FROM clicks GROUP BY 1";
+        load(20_000, new SplittableRandom(9));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        shards.resetCounts();
+        gateway.check(sql);
+        long wholeBytes = shards.bytesSent.get();
+        churn(20);
+        shards.split(0.5);
+        shards.resetCounts();
+        gateway.check(sql);
+        assertThat(shards.scans).hasValue(2);
+        assertThat(shards.bytesSent).hasValueLessThan(wholeBytes / 20);
+    }
+
+    @Test
+    void nothingIsBuiltOnRowsThatWereFoundWrong() {
+        String sql = "SELECT kind, count(*), sum(cost) FROM clicks GROUP BY 1";
+        load(2_000, new SplittableRandom(10));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        gateway.check(sql);
+        // The replica that has answered had other rows than the one that is asked next.
+        shards.wrongUntil = shards.watermark;
+        shards.table = new LiveTable(2_000, new SplittableRandom(11));
+        churn(20);
+        gateway.check(sql);
+        churn(20);
+        gateway.check(sql);
+        assertThat(gateway.answers("changes")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1e30", "'Infinity'", "'NaN'"})
+    void aSumOfFloatsHasAllItsDigitsOnceHugeValuesHaveGone(String huge) {
+        String sql =
+                "SELECT kind, sum(CASE WHEN ok THEN score / 3 ELSE %s::float8 * id END) FROM clicks WHERE id > 0 GROUP BY 1"
+                        .formatted(huge);
+        load(2_000, new SplittableRandom(12));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        gateway.fetch(sql).close();
+        shards.table.deleteIf(row -> row.getLast().equals(false));
+        shards.watermark = shards.table.now();
+        gateway.check(sql);
+    }
+
     private static void disturb(RandomGenerator random) {
         switch (random.nextInt(30)) {
-            case 0 -> shards.split(random.nextDouble());
+            case 0, 8 -> shards.split(random.nextDouble());
+            case 9 -> shards.mergeFirstTwo();
+            case 10 -> shards.fold(random.nextInt(2));
+            case 11 -> shards.giveDifferences = !shards.giveDifferences || random.nextBoolean();
             case 1, 2 -> shards.failOver(random);
             case 3 -> shards.restart(random.nextInt(2));
-            case 4 -> shards.table = new LiveTable(2_000, random); // Emptied and loaded again.
+            case 4 -> shards.table = new LiveTable(2_000, random, shards.table);
             case 5 -> shards.table.addColumn(Column.of("c" + shards.table.now(), ColumnType.TEXT));
             case 6, 7 -> shards.table.raiseLevel();
             default -> {}
@@ -277,7 +388,7 @@ class StandingResultsTest {
             int rowsInAStep = 2 * changes + 12;
             assertThat(shards.scans).hasValue(0);
             assertThat(shards.requests).hasValue(3);
-            assertThat(shards.rowsRead).hasValueBetween(1, 3L * rowsInAStep);
+            assertThat(shards.rowsRead).hasValueBetween(1, (gateways.size() + 2L) * rowsInAStep);
             assertThat(shards.rowsSent).hasValueBetween(1, (gateways.size() + 2L) * rowsInAStep);
             assertThat(shards.bytesSent).hasValueLessThan(wholeBytes / 20);
         }
@@ -322,7 +433,7 @@ class StandingResultsTest {
         Read.Partial model = readOf("SELECT kind, count(*), max(host) FROM clicks GROUP BY 1");
         var whole = new TreeMap<>(
                 Map.of(0, Subscription.newBuilder().setMaxGroups(10).build()));
-        Feed.Chunk answer = shards.ask(model, whole).getFirst().next();
+        Feed.Chunk answer = shards.ask(model, whole, List.of()).getFirst().next();
         // One shard's answer is given to all the shapes, so that only the gateway's memory grows.
         var canned = new Rounds(0, gateway.rounds.standing(), new RowShards(1, _ -> List.of(Feed.of(answer))));
         long heapBefore = usedHeap();

@@ -211,7 +211,7 @@ class SilentReplicasTest {
                 null);
         Map<Integer, Subscription> shards = new TreeMap<>();
         IntStream.range(0, SHARDS).forEach(shard -> shards.put(shard, Subscription.getDefaultInstance()));
-        List<Feed> answers = fetcher.ask(read, shards, view, new Cancellation());
+        List<Feed> answers = fetcher.ask(read, shards, List.of(), view, new Cancellation());
         answers.forEach(Feed::close);
         return answers.size();
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
+import io.minitable.protocol.Baseline;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.query.exchange.OwnerService;
@@ -109,9 +110,7 @@ public final class QueryService implements AutoCloseable {
     }
 
     private CompletableFuture<QueryPage> query(SampleQueryRequest request) {
-        SampleQueryRequest complete = request.toBuilder()
-                .setQuery(broadcasts.complete(request.getQuery()))
-                .build();
+        SampleQueryRequest complete = withSides(request);
         return host.start(
                         request.getQueryId(), Requester.of(request), request.getTimeoutMillis(), () -> admit(complete))
                 .whenComplete((page, failure) -> {
@@ -121,6 +120,16 @@ public final class QueryService implements AutoCloseable {
                 });
     }
 
+    private SampleQueryRequest withSides(SampleQueryRequest request) {
+        SampleQueryRequest.Builder complete = request.toBuilder().setQuery(broadcasts.complete(request.getQuery()));
+        if (request.getSubscription().getBaseline().hasQuery()) {
+            Baseline.Builder baseline = complete.getSubscriptionBuilder().getBaselineBuilder();
+            baseline.setQuery(broadcasts.complete(baseline.getQuery()));
+        }
+        return complete.build();
+    }
+
+    /** The difference from a later baseline needs the changes up to that, so the read is admitted at the later of the two. */
     private CompletableFuture<PageSource<ShardSession>> admit(SampleQueryRequest request) {
         if (request.getSubscription().hasPartition()) {
             return CompletableFuture.completedFuture(new OwnerQuery(requireNonNull(owner), request));
@@ -129,7 +138,9 @@ public final class QueryService implements AutoCloseable {
                 request.getTableId(),
                 Messages.range(request.getKeys()),
                 new Sample(Messages.sampling(request.getBy()), Rate.parse(request.getRate())),
-                request.getWatermark(),
+                Math.max(
+                        request.getWatermark(),
+                        request.getSubscription().getBaseline().getWatermark()),
                 request.getColumnCount());
         idleResults.note(read);
         return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))

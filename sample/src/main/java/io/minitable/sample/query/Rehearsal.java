@@ -58,8 +58,6 @@ final class Rehearsal {
     private static final int LAST_BLOCK_ROWS = 4 * BLOCK_ROWS;
 
     private static final int ROWS_A_DEATH = 50;
-    private static final Subscription SUBSCRIPTION =
-            Subscription.newBuilder().setMaxGroups(Integer.MAX_VALUE).build();
 
     private static final TableSchema SCHEMA = TableSchema.of(
             List.of(
@@ -102,7 +100,7 @@ final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** Runs each panel so many times as a scan, and as often as a refresh. */
+    /** Runs each panel so many times as a scan, and as often as a refresh and as a difference. */
     static void run(QueryEngines engines, int rounds) {
         List<List<Fragment>> panels = List.of(panelsAt("10"), panelsAt("30"));
         try (Arena arena = Arena.ofShared()) {
@@ -110,12 +108,22 @@ final class Rehearsal {
             for (int round = 0; round < rounds; round++) {
                 var scope = new ShardView.Scope(KeyRange.ALL, HashBand.ALL.last(), 1 + round % 2);
                 var view = new ShardView(SCHEMA, scope, List.of(band), () -> {});
-                for (Fragment panel : panels.get(round % 2)) {
+                for (int number = 0; number < panels.getFirst().size(); number++) {
+                    Fragment panel = panels.get(round % 2).get(number);
+                    var subscription = Subscription.newBuilder()
+                            .setMaxGroups(Integer.MAX_VALUE)
+                            .setIsSigned(panel.aggregates().stream().allMatch(PartialAggregate::isAdditive));
                     try (ShardSession session = engines.session();
                             ScanExecutor.Query query =
                                     engines.executor().open(view, session.deriver(), Requester.UNKNOWN, () -> {})) {
                         drain(query.run(panel));
-                        drain(query.runWithReuse(Fragments.decode(Fragments.encode(panel)), 0, SUBSCRIPTION));
+                        drain(query.runWithReuse(Fragments.decode(Fragments.encode(panel)), 0, subscription.build()));
+                        subscription
+                                .getBaselineBuilder()
+                                .setWatermark(1)
+                                .setQuery(Fragments.encode(
+                                        panels.get(1 - round % 2).get(number)));
+                        drain(query.runWithReuse(panel, 0, subscription.build()));
                     }
                 }
             }

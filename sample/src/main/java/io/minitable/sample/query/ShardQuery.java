@@ -6,10 +6,12 @@ import com.google.common.base.Suppliers;
 import io.minitable.core.Column;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.protocol.Subscription;
 import io.minitable.protocol.WorkerPage;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.QueryMethods;
@@ -95,7 +97,8 @@ final class ShardQuery implements PageSource<ShardSession> {
     }
 
     private FragmentCosts.Entry estimate() {
-        rowsToScan = engines.executor().rowsToScan(fragment.get(), view());
+        Subscription subscription = reuses() ? request.getSubscription() : Subscription.getDefaultInstance();
+        rowsToScan = engines.executor().rowsToScan(fragment.get(), view(), subscription);
         estimated = engines.costs().of(request, rowsToScan);
         return estimated;
     }
@@ -141,8 +144,9 @@ final class ShardQuery implements PageSource<ShardSession> {
             throw failure;
         }
         long workNanos = WorkClock.nanos() - beganNanos;
-        boolean isBuilt =
-                reuses() && !page.getRefreshed() && engines.executor().rowsToScan(fragment.get(), view()) == 0;
+        boolean isBuilt = reuses()
+                && !page.getRefreshed()
+                && engines.executor().rowsToScan(fragment.get(), view(), request.getSubscription()) == 0;
         if (!request.getIsSuspect()) {
             measured.finished(workNanos, isBuilt);
         }
@@ -207,7 +211,7 @@ final class ShardQuery implements PageSource<ShardSession> {
     private QueryPage.Builder page(RowBatch rows, boolean more) {
         return QueryPage.newBuilder()
                 .setKeys(Messages.of(read.keys()))
-                .setReadAt(read.watermark())
+                .setReadAt(request.getWatermark())
                 .setRows(rows)
                 .setMore(more);
     }
@@ -223,7 +227,10 @@ final class ShardQuery implements PageSource<ShardSession> {
         pin.verify();
         unpin();
         requireUndropped(opened.schema().columns());
-        return opened;
+        view = opened.rewoundTo(request.getWatermark())
+                .orElseThrow(() -> SqlState.TOO_STALE.error(
+                        "a sample server no longer has the sample as of watermark " + request.getWatermark()));
+        return view;
     }
 
     /** A store keeps no values for a column that it knows to be dropped, not even in rows from before the drop. */

@@ -1,5 +1,6 @@
 package io.minitable.sample.replica;
 
+import io.minitable.core.Gate;
 import io.minitable.protocol.BandReport;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
@@ -7,6 +8,7 @@ import io.minitable.protocol.ReplicaReport;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.cluster.LagMeter;
@@ -45,6 +47,7 @@ final class FrontierReporter {
     /** Whether gateways had better ask the other replicas, whatever the frontiers are. */
     private final BooleanSupplier isSlowToRead;
 
+    private final Cluster cluster;
     private final ClusterClock clock;
     private final LagMeter lag;
     private final ServedBounds served = new ServedBounds();
@@ -58,7 +61,7 @@ final class FrontierReporter {
 
     FrontierReporter(
             Environment environment,
-            ClusterClock clock,
+            Cluster cluster,
             ControllerChannel controllers,
             Replicas replicas,
             Appetite appetite,
@@ -68,7 +71,8 @@ final class FrontierReporter {
         this.replicas = replicas;
         this.appetite = appetite;
         this.isSlowToRead = isSlowToRead;
-        this.clock = clock;
+        this.cluster = cluster;
+        this.clock = cluster.clock();
         this.lag = new LagMeter(environment.meters(), "applied");
     }
 
@@ -183,7 +187,7 @@ final class FrontierReporter {
         }
     }
 
-    private static void describe(ShardReplica replica, FrontierReport.Builder report) {
+    private void describe(ShardReplica replica, FrontierReport.Builder report) {
         OpenReplica open = replica.open();
         ShardReplica.Assignment assignment = replica.assignment();
         if (open == null || assignment == null) {
@@ -193,7 +197,11 @@ final class FrontierReporter {
                 .setTableId(assignment.table().id())
                 .setShardId(replica.shardId())
                 .setAuditedRows(replica.auditedRows())
-                .setAuditMismatches(replica.auditMismatches());
+                .setAuditMismatches(replica.auditMismatches())
+                .setWrongUntil(
+                        replica.wrongUntil() > 0 && Gate.DIFFERENCES.isOpenAt(cluster.version())
+                                ? replica.wrongUntil()
+                                : 0);
         for (OpenReplica.Band band : open.bands()) {
             Coverage.Window window = band.coverage().window();
             BandReport.Builder bandReport = message.addBandsBuilder()

@@ -40,7 +40,7 @@ public final class SampleServer implements Role {
         Intake intake = new Intake(environment, replicas, meters, appetite);
         FrontierReporter reporter = new FrontierReporter(
                 environment,
-                cluster.clock(),
+                cluster,
                 controllers,
                 replicas,
                 appetite,

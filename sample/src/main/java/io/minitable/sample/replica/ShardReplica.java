@@ -48,6 +48,7 @@ final class ShardReplica {
     private boolean isUnauditedCopy;
     private long auditedRows;
     private long auditMismatches;
+    private long wrongUntil;
 
     /** What the catalog wants this replica to hold. */
     record Assignment(Catalog.Table table, KeyRange keys, long catalogVersion) {}
@@ -139,6 +140,11 @@ final class ShardReplica {
 
     long auditedRows() {
         return auditedRows;
+    }
+
+    /** It may have served wrong rows up to this timestamp, and serves them no longer. It is 0 if no audit has found any. */
+    long wrongUntil() {
+        return wrongUntil;
     }
 
     long auditMismatches() {
@@ -284,7 +290,13 @@ final class ShardReplica {
 
     /** Throws a band's rows away, so that the source sends them again. It never fails. */
     CompletableFuture<Void> rebuild(long bandId) {
-        return withStore(replica -> replica.discard(bandId))
+        return withStore(replica -> {
+                    replica.bands().stream()
+                            .filter(band -> band.id() == bandId && band.isComplete())
+                            .forEach(band -> wrongUntil = Math.max(
+                                    wrongUntil, band.coverage().window().frontier()));
+                    return replica.discard(bandId);
+                })
                 .exceptionallyCompose(_ -> Futures.done())
                 .thenRun(() -> assign(assignment));
     }

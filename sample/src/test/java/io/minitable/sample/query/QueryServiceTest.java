@@ -231,6 +231,34 @@ class QueryServiceTest {
     }
 
     @Test
+    void aDifferenceLeadsFromAnEarlierOrALaterBaselineUntilAFoldPassesThat() {
+        long earlier = source.now();
+        long rowsBefore = rowCount();
+        source.write(50);
+        store.append(0, source.changes(KeyRange.ALL, HashBand.ALL, earlier, source.now()));
+        assertThat(rowCount()).isNotEqualTo(rowsBefore);
+
+        assertThat(signedCount(source.now(), earlier, false)).isEqualTo(rowsBefore - rowCount());
+        assertThat(signedCount(earlier, source.now(), false)).isEqualTo(rowCount() - rowsBefore);
+        store.fold(0, source.now());
+        assertThat(signedCount(earlier, source.now(), true)).isEqualTo(rowCount());
+        assertThatThrownBy(() -> signedCount(source.now(), earlier, true)).hasMessageContaining("no longer has");
+    }
+
+    private long signedCount(long baseline, long watermark, boolean isWhole) {
+        SampleQueryRequest.Builder request = request(++lastQueryId, COUNT).setWatermark(watermark);
+        request.getSubscriptionBuilder()
+                .setMaxGroups(1)
+                .setIsSigned(true)
+                .getBaselineBuilder()
+                .setWatermark(baseline);
+        QueryPage page = Futures.await(ask(request));
+        assertThat(page.getReadAt()).isEqualTo(watermark);
+        assertThat(page.getRows().getChanges().getIsWhole()).isEqualTo(isWhole);
+        return TestReplica.countIn(page.getRows().getChanges());
+    }
+
+    @Test
     void aResultThatNobodyAsksForOutlastsAFold() {
         writeAndCount();
         long from = source.now();

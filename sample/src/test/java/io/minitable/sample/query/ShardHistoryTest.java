@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
+import io.minitable.core.Micros;
 import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.PartialQuery;
@@ -242,6 +243,16 @@ class ShardHistoryTest {
                     Panels.panel(panel, at, source.schema().columns().size(), random);
             replica.assertAnswers(query, keys(first, last), rate, at);
             reads++;
+            // A band's history begins at the highest floor of any of its keys.
+            if (first == 0 && last == RANGES - 1) {
+                long baseline = new Random(at).nextLong(low, high + 1);
+                replica.assertDifference(recentRowsAt(baseline), baseline, recentRowsAt(at), at, KeyRange.ALL, rate);
+            }
         }
+    }
+
+    private static PartialQuery recentRowsAt(long now) {
+        return Panels.of("SELECT count(*) FROM t WHERE fetched >= '%s'"
+                .formatted(Micros.toInstant(now).minusSeconds(600)));
     }
 }

@@ -15,6 +15,7 @@ import io.minitable.duckdb.Engine;
 import io.minitable.duckdb.EngineSession;
 import io.minitable.duckdb.RowLayout;
 import io.minitable.duckdb.emit.FragmentSql;
+import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
@@ -28,6 +29,8 @@ import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.types.batch.RowBatches;
+import io.minitable.vector.page.Column;
+import io.minitable.vector.page.PageCodec;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
@@ -134,16 +137,55 @@ final class TestReplica implements AutoCloseable {
                 .isEqualTo(outcome(() -> expected(query, keys, rate, at)));
     }
 
-    List<Object[]> answer(PartialQuery query, KeyRange keys, Rate rate, long at) {
-        var read = new ReadGate.Read(
+    /** Of two queries for one count, which differ in their parameters. */
+    void assertDifference(PartialQuery before, long baseline, PartialQuery after, long at, KeyRange keys, Rate rate) {
+        var request = SampleQueryRequest.newBuilder().setQuery(after).setWatermark(at);
+        request.getSubscriptionBuilder()
+                .setMaxGroups(1)
+                .setIsSigned(true)
+                .getBaselineBuilder()
+                .setWatermark(baseline)
+                .setQuery(before);
+        try (var pages = new ShardQuery(
+                        engines, request.build(), read(keys, rate, Math.max(at, baseline)), pin(rate), _ -> {});
+                ShardSession session = engines.session()) {
+            GroupChanges changes = pages.next(session).getRows().getChanges();
+            assertThat(changes.getIsWhole()).isFalse();
+            assertThat(countIn(changes))
+                    .isEqualTo((Long) expected(after, keys, rate, at).getFirst()[0]
+                            - (Long) expected(before, keys, rate, baseline).getFirst()[0]);
+        }
+    }
+
+    /** The only total of an answer without keys. */
+    static long countIn(GroupChanges changes) {
+        return changes.getTotalsList().stream()
+                .map(page -> PageCodec.decode(page, _ -> Column.ofIntegers(0, _ -> 0)))
+                .mapToLong(page -> page.columns().getLast().values()[0])
+                .sum();
+    }
+
+    private ReadGate.Read read(KeyRange keys, Rate rate, long at) {
+        return new ReadGate.Read(
                 1,
                 keys,
                 new Sample(source.by, rate),
                 at,
                 source.schema().columns().size());
+    }
+
+    List<Object[]> answer(PartialQuery query, KeyRange keys, Rate rate, long at) {
+        ReadGate.Read read = read(keys, rate, at);
         List<Object[]> rows = new ArrayList<>();
         try (var pages = new ShardQuery(
-                        engines, SampleQueryRequest.newBuilder().setQuery(query).build(), read, pin(rate), _ -> {});
+                        engines,
+                        SampleQueryRequest.newBuilder()
+                                .setQuery(query)
+                                .setWatermark(at)
+                                .build(),
+                        read,
+                        pin(rate),
+                        _ -> {});
                 ShardSession session = engines.session()) {
             QueryPage page;
             do {

@@ -110,6 +110,11 @@ public record Fragment(
         return new Fragment(filter, steps, outputs, aggregated, replacement, having, top);
     }
 
+    /** The aggregates without the states of counted values, which come last. */
+    public List<PartialAggregate> totals() {
+        return aggregates.stream().filter(aggregate -> !aggregate.isState()).toList();
+    }
+
     public Fragment withHaving(List<Scalar> replacement) {
         return new Fragment(filter, steps, outputs, aggregated, aggregates, replacement, top);
     }

@@ -32,6 +32,16 @@ public record PartialAggregate(
                 function, arguments.stream().map(mapper).toList(), filter == null ? null : mapper.apply(filter));
     }
 
+    /** Whether it is a state of counted values, and not one number or string for each group. */
+    public boolean isState() {
+        return function == Function.VALUE_COUNTS;
+    }
+
+    /** Whether some rows' part can be taken out of it again by subtraction. */
+    public boolean isAdditive() {
+        return function == Function.COUNT || function == Function.SUM || isState();
+    }
+
     public SqlType type() {
         return switch (function) {
             case COUNT -> SqlType.BIGINT;

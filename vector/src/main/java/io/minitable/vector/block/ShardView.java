@@ -18,6 +18,9 @@ public final class ShardView implements AutoCloseable {
     private final List<BandBlocks> bands;
     private final Runnable release;
 
+    /** The blocks show every change up to this timestamp, which is no earlier than the scope's. */
+    private final long completeUntil;
+
     /** The rows of {@code keys} with an unsigned {@link Block#HASH} up to {@code lastHash}, as of {@code at}. */
     public record Scope(KeyRange keys, long lastHash, long at) {}
 
@@ -28,10 +31,28 @@ public final class ShardView implements AutoCloseable {
     public record Changes(List<Slice> added, List<Slice> removed) {}
 
     public ShardView(TableSchema schema, Scope scope, List<BandBlocks> bands, Runnable release) {
+        this(schema, scope, bands, release, scope.at);
+    }
+
+    private ShardView(TableSchema schema, Scope scope, List<BandBlocks> bands, Runnable release, long completeUntil) {
+        this.completeUntil = completeUntil;
         this.schema = schema;
         this.scope = scope;
         this.bands = bands;
         this.release = release;
+    }
+
+    /** The rows at an earlier timestamp, unless those are no longer retained. Closing either view closes both. */
+    public Optional<ShardView> rewoundTo(long at) {
+        return at == scope.at || hasHistoryOf(at)
+                ? Optional.of(
+                        new ShardView(schema, new Scope(scope.keys, scope.lastHash, at), bands, release, completeUntil))
+                : Optional.empty();
+    }
+
+    /** Whether it can tell the rows at another timestamp. */
+    public boolean hasHistoryOf(long at) {
+        return at <= completeUntil && bands.stream().allMatch(band -> band.historyFrom() <= at);
     }
 
     public TableSchema schema() {
@@ -51,7 +72,7 @@ public final class ShardView implements AutoCloseable {
     public List<Slice> slices(KeyRange keys) {
         return scope.keys
                 .intersection(keys)
-                .map(wanted -> committedBetween(Long.MIN_VALUE, scope.at, wanted))
+                .map(wanted -> committedBetween(Long.MIN_VALUE, scope.at, scope.at, wanted))
                 .orElse(List.of());
     }
 
@@ -80,20 +101,32 @@ public final class ShardView implements AutoCloseable {
                 return Optional.empty();
             }
         }
-        List<Slice> born = from == to ? List.of() : committedBetween(from, to, scope.keys);
-        List<Slice> died = diedBetween(from, to);
-        return Optional.of(to == scope.at ? new Changes(born, died) : new Changes(died, born));
+        return Optional.of(changesSince(other.scope.at));
     }
 
-    /** The rows that are visible at {@code to}, and were committed after {@code from}. */
-    private List<Slice> committedBetween(long from, long to, KeyRange keys) {
+    /** The changes from the rows at a timestamp that it {@linkplain #hasHistoryOf has the history of}, earlier or later, to these. */
+    public Changes changesSince(long at) {
+        long from = Math.min(at, scope.at);
+        long to = Math.max(at, scope.at);
+        List<Slice> born = from == to ? List.of() : committedBetween(from, to, to, scope.keys);
+        List<Slice> died = diedBetween(from, to);
+        return to == scope.at ? new Changes(born, died) : new Changes(died, born);
+    }
+
+    /** The visible rows that are in none of those changes. */
+    public List<Slice> unchangedSince(long at) {
+        return committedBetween(Long.MIN_VALUE, Math.min(at, scope.at), Math.max(at, scope.at), scope.keys);
+    }
+
+    /** The rows that were committed after {@code from} and up to {@code to}, and are not dead at {@code alive}. */
+    private List<Slice> committedBetween(long from, long to, long alive, KeyRange keys) {
         List<Slice> slices = new ArrayList<>();
         for (BandBlocks band : bands) {
             for (BandBlocks.Entry entry : band.entries()) {
                 Block block = entry.block();
                 if (block.lastCommit() > from && block.firstCommit() <= to && block.mayHold(keys)) {
                     Visibility visibility = entry.visibility();
-                    Supplier<long[]> rows = () -> inScope(visibility.notDeadAt(to), band, block, keys, from, to);
+                    Supplier<long[]> rows = () -> inScope(visibility.notDeadAt(alive), band, block, keys, from, to);
                     slices.add(new Slice(block, visibility.keptCount(), rows));
                 }
             }

@@ -17,6 +17,7 @@ import io.minitable.vector.heap.Heap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,13 @@ public record Column(
     /** Numbers of the encoding {@link Encoding#INTEGER} or {@link Encoding#FLOAT}. */
     public static Column ofNumbers(SqlType type, int rowCount, long[] values, long @Nullable [] nulls) {
         return new Column(type, rowCount, values, nulls, null, null);
+    }
+
+    /** Of {@code bigint}s, of which none is NULL. */
+    public static Column ofIntegers(int rowCount, IntToLongFunction number) {
+        long[] numbers = Heap.longs(rowCount);
+        Arrays.setAll(numbers, number);
+        return ofNumbers(SqlType.BIGINT, rowCount, numbers, null);
     }
 
     /** The values of a column in a block's form. A coded one keeps its dictionary, which must not be freed. */

@@ -10,6 +10,17 @@ public final class Halves {
         return BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
     }
 
+    /** What adding two low halves carries into the high one. */
+    public static long carryOf(long low, long other) {
+        long sum = low + other;
+        return ((low ^ sum) & (other ^ sum)) < 0 ? Long.signum(other) : 0;
+    }
+
+    /** The high half of a product. */
+    public static long highOfProduct(long one, long other) {
+        return Math.multiplyHigh(one, other) + ((one * other) >>> 63);
+    }
+
     /** It is 0 exactly if the number fits a {@code long}. The low half is the number's {@code longValue}. */
     public static long highOf(BigInteger number) {
         return number.shiftRight(Long.SIZE).longValue() + (number.longValue() >>> 63);

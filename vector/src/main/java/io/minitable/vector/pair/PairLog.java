@@ -1,83 +1,53 @@
 package io.minitable.vector.pair;
 
 import io.minitable.vector.parallel.Workers;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The pairs of one state on a shard, as a list of <i>steps</i>: those that a scan found, and then how each refresh changed them. A reader that has
- * the first so many steps is sent the others just as they lie here. Old steps are folded into the first.
+ * The pairs of one state on a shard: the pages that a scan found, and then how each refresh changed them. A gateway that has none is sent
+ * them just as they lie here. They are added up again when the changes have grown to half of the rest.
  */
 public final class PairLog {
-    /** Even a small state keeps some minutes of steps, since a reader that starts anew makes every shard send everything. */
+    /** Less is not worth a pass. */
     private static final long MIN_LATER_BYTES = 32 << 10;
 
-    private static final long AMPLE_LATER_BYTES = 1 << 20;
-
     private final boolean isWide;
-    private final List<PairPile> steps = new ArrayList<>();
-    /** The steps that have been folded into the first. */
-    private long folded;
+    private PairPile all;
 
-    private long sizeBytes;
+    /** Of the first pages, which have each pair once. */
+    private long summedBytes;
 
     public PairLog(boolean isWide) {
         this.isWide = isWide;
+        this.all = new PairPile(isWide);
     }
 
-    /** Adds a step, after which no count may be below 0. */
-    public void append(List<PairPage> step) {
-        if (!step.isEmpty()) {
-            steps.add(PairPile.of(isWide, step));
-            sizeBytes += steps.getLast().sizeBytes();
-        }
+    /** Adds pages that have each pair once. */
+    public void append(List<PairPage> changes) {
+        boolean isFirst = all.pairCount() == 0;
+        changes.forEach(all::add);
+        summedBytes = isFirst ? all.sizeBytes() : summedBytes;
     }
 
-    /** Folds the older half of the later steps, if those have outgrown their share. The latest always stays. */
+    /** Adds up the pages, if the later ones have outgrown their share. */
     public void compact(Workers workers) {
-        long firstBytes = steps.isEmpty() ? 0 : steps.getFirst().sizeBytes();
-        long allowed = firstBytes / 2 + Math.clamp(4 * firstBytes, MIN_LATER_BYTES, AMPLE_LATER_BYTES);
-        long staying = sizeBytes - firstBytes;
-        if (staying <= allowed || steps.size() < 3) {
-            return;
+        if (all.sizeBytes() - summedBytes > summedBytes / 2 + MIN_LATER_BYTES) {
+            all = PairPile.of(isWide, all.summed(workers));
+            summedBytes = all.sizeBytes();
         }
-        int count = 1;
-        while (staying > allowed / 2 && count < steps.size() - 1) {
-            staying -= steps.get(count++).sizeBytes();
-        }
-        List<PairPile> old = steps.subList(0, count);
-        PairPile first = PairPile.of(isWide, PairPile.of(isWide, pagesOf(old)).summed(workers));
-        old.clear();
-        steps.addFirst(first);
-        folded += count - 1;
-        sizeBytes = first.sizeBytes() + staying;
     }
 
-    /** How many steps it has ever had. */
-    public long length() {
-        return folded + steps.size();
-    }
-
-    public boolean reachesBackTo(long length) {
-        return (folded == 0 || length > folded) && length <= length();
-    }
-
-    /** The steps after a length that it {@link #reachesBackTo reaches back to}, or after 0, in order. */
-    public List<PairPage> after(long length) {
-        return pagesOf(steps.subList((int) Math.max(0, length - folded), steps.size()));
+    /** In the order in which they apply. */
+    public List<PairPage> pages() {
+        return all.pages().toList();
     }
 
     /** Each pair once. */
     public PairPile summed() {
-        PairPile all = PairPile.of(isWide, after(0));
-        return steps.size() < 2 ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
-    }
-
-    private static List<PairPage> pagesOf(List<PairPile> some) {
-        return some.stream().flatMap(PairPile::pages).toList();
+        return all.sizeBytes() == summedBytes ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
     }
 
     public long sizeBytes() {
-        return sizeBytes;
+        return all.sizeBytes();
     }
 }

@@ -97,6 +97,11 @@ final class Aggregator implements Sink {
         return groups;
     }
 
+    /** The rows that it has added or removed. */
+    long rowCount() {
+        return rowCount;
+    }
+
     void merge(Aggregator other) {
         groups.merge(List.of(other.groups), Workers.ALONE);
     }

@@ -43,7 +43,6 @@ final class Contenders {
     record Cut(List<Scalar> having, Fragment.@Nullable Top top) {}
 
     private static final class Remembered {
-        final long lineage;
         final int stamp;
         final int[] chosen;
 
@@ -58,7 +57,6 @@ final class Contenders {
         Remembered(GroupStamps stamps, int[] chosen, OptionalLong bar, Set<List<@Nullable Long>> cutPartitions) {
             this.cutPartitions = cutPartitions;
             this.stamp = stamps.seal();
-            this.lineage = stamps.lineage();
             this.chosen = chosen;
             this.bar = bar;
         }
@@ -112,9 +110,6 @@ final class Contenders {
 
     /** Null if a group that was left out may matter now. */
     private @Nullable List<Frame> among(Remembered earlier, Cut cut, Chooser chooser, MemoryBudget.Account memory) {
-        if (earlier.lineage != groups.stamps().lineage()) {
-            return null;
-        }
         int[] changed = groups.stamps().changedSince(earlier.stamp);
         earlier.lookedAt += changed.length;
         if (earlier.lookedAt > groups.size()) {

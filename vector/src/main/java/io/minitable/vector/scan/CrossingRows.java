@@ -6,13 +6,13 @@ import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
-import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Finds the visible rows that are in some {@linkplain Crossing crossings}, as one thread sees them. */
 final class CrossingRows implements Sink {
@@ -73,12 +73,13 @@ final class CrossingRows implements Sink {
     }
 
     /** Leaves out the blocks that the filters of all the fragments rule out. It gives up if a scan would read fewer rows. */
-    static List<Slice> find(Scan scan, List<Crossing> crossings, List<Fragment> fragments, ShardView view) {
+    static List<Slice> find(
+            Scan scan, List<Crossing> crossings, List<Fragment> fragments, Supplier<List<Slice>> among) {
         if (crossings.isEmpty()) {
             return List.of();
         }
         var passes = new Condition.Any(fragments.stream().map(Scan::bounds).toList());
-        List<Slice> slices = view.slices().stream()
+        List<Slice> slices = among.get().stream()
                 .filter(slice -> passes.mayKeep(slice.block()))
                 .toList();
         List<Slice> found = scan.run(

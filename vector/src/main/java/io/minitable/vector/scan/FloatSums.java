@@ -11,13 +11,7 @@ import java.util.Arrays;
  * result hardly depends on the order of the rows, or on rows that were added and removed again.
  */
 final class FloatSums implements Accumulator {
-    /** How much larger than a sum the values removed from it may be together, before its last digit is in doubt. */
-    private static final double MAX_REMOVED = 0x1p20;
-
-    /** A row that is removed after a shift was rounded otherwise when it was added, and leaves that difference behind. */
-    private static final double MAX_REMOVED_IF_SHIFTED = 8;
-
-    private double maxRemoved = MAX_REMOVED;
+    private boolean isShifted;
 
     /** Each sum, and then its error. */
     private double[] sums = {};
@@ -74,7 +68,7 @@ final class FloatSums implements Accumulator {
             Arrays.fill(sums, 2 * group, 2 * group + 2, 0);
             removed[group] = 0;
         }
-        return Double.isFinite(removed[group]) && !(removed[group] > maxRemoved * Math.abs(total(group)));
+        return TwoSum.isSure(total(group), removed[group], isShifted);
     }
 
     private double total(int group) {
@@ -84,7 +78,7 @@ final class FloatSums implements Accumulator {
     @Override
     public void shift(int group, long rows, long x, long y) {
         add(group, rows * longBitsToDouble(x));
-        maxRemoved = MAX_REMOVED_IF_SHIFTED;
+        isShifted = true;
     }
 
     @Override
@@ -99,6 +93,19 @@ final class FloatSums implements Accumulator {
     @Override
     public BlockColumn column(int[] groups, long[] nulls) {
         return ResultColumns.floats(groups, nulls, group -> Double.doubleToRawLongBits(total(group)));
+    }
+
+    /** What {@link #column} loses of each sum by its rounding. */
+    BlockColumn residues(int[] groups, long[] nulls) {
+        return ResultColumns.floats(
+                groups,
+                nulls,
+                group -> Double.doubleToRawLongBits(TwoSum.residue(sums[2 * group], sums[2 * group + 1])));
+    }
+
+    /** The magnitudes that have been removed from each sum, added up. */
+    BlockColumn removed(int[] groups, long[] nulls) {
+        return ResultColumns.floats(groups, nulls, group -> Double.doubleToRawLongBits(removed[group]));
     }
 
     @Override

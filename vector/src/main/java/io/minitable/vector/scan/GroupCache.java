@@ -46,6 +46,14 @@ final class GroupCache {
         return entry == null ? null : entry.value();
     }
 
+    /** Counts a query as a use of what is kept for its shape, if anything, so that this is there when a gateway needs all of it. */
+    void noteUse(Shape shape, ShardView view) {
+        ShapeCache<Kept<?>>.Entry entry = results.find(new Scope(null, view), shape);
+        if (entry != null) {
+            entry.noteUse();
+        }
+    }
+
     /** The results that are of the same rows as a view. */
     List<ShapeCache<Kept<?>>.Entry> entriesOf(ShardView view) {
         var wanted = new Scope(null, view);

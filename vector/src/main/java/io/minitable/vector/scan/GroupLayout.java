@@ -179,6 +179,16 @@ final class GroupLayout {
         return results;
     }
 
+    /** The state that counts the zeros among the values of another state, or {@link #NONE}. */
+    int zerosBeside(int state) {
+        return lanes.stream()
+                .flatMap(lane -> lane.inputs.stream())
+                .filter(input -> input.states.containsValue(state))
+                .mapToInt(input -> input.states.getOrDefault(PartialAggregate.Function.COUNT, NONE))
+                .findFirst()
+                .orElse(NONE);
+    }
+
     private Lane lane(Scalar filter) {
         return find(lanes, lane -> lane.filter.equals(filter), () -> new Lane(filter, counts(), new ArrayList<>()));
     }

@@ -1,31 +1,27 @@
 package io.minitable.vector.scan;
 
 import io.minitable.vector.heap.Heap;
-import java.security.SecureRandom;
 
 /**
- * When each group last changed, on a clock that ticks whenever a version is handed out. So any number of readers, each with the stamp
- * of its own last visit, can find what they have missed, and nothing is kept for any of them. Until the first version nothing is noted.
+ * When each group last changed, on a clock that ticks whenever it is read. So each of a result's {@link Contenders} can find the groups
+ * that have changed since it was chosen. Until the first reading nothing is noted.
  */
 final class GroupStamps {
-    private static final SecureRandom LINEAGES = new SecureRandom();
     private static final int SPAN = 64;
 
-    /** Names these groups among all that any server has ever had. It is 0 while nobody has a version of them. */
-    private long lineage;
-
+    private boolean isNoting;
     private int[] stamps = {};
 
     /** The latest stamp of each {@link #SPAN} groups, by which a search skips them. */
     private int[] spans = {};
 
-    /** The latest version's stamp. Later changes get the next. */
+    /** The latest reading. Later changes get the next. */
     private int sealed;
 
     private boolean isTouched;
 
     void touch(Updates rows) {
-        if (lineage != 0) {
+        if (isNoting) {
             int[] groups = rows.groups();
             for (int i = 0; i < rows.count(); i++) {
                 touch(groups[i]);
@@ -34,7 +30,7 @@ final class GroupStamps {
     }
 
     void touch(int group) {
-        if (lineage == 0) {
+        if (!isNoting) {
             return;
         }
         if (group >= stamps.length) {
@@ -46,30 +42,15 @@ final class GroupStamps {
         isTouched = true;
     }
 
-    /** Makes all earlier versions worthless, for a change that touches no groups one by one. */
-    void disown() {
-        lineage = 0;
-    }
-
-    /** Makes a version of the present state, and gives its stamp. */
+    /** Reads the clock. Once that has run out, every later change counts as new for good. */
     int seal() {
-        if (lineage == 0 || sealed == Integer.MAX_VALUE - 1) {
-            lineage = LINEAGES.nextLong() | 1;
-            stamps = new int[0];
-            spans = new int[0];
-            sealed = 0;
-        } else if (isTouched) {
-            sealed++;
-        }
+        sealed += isTouched && sealed < Integer.MAX_VALUE - 1 ? 1 : 0;
+        isNoting = true;
         isTouched = false;
         return sealed;
     }
 
-    long lineage() {
-        return lineage;
-    }
-
-    /** The groups that were touched after a version was made, in order. */
+    /** The groups that were touched after a reading, in order. */
     int[] changedSince(int stamp) {
         int[] changed = new int[SPAN];
         int count = 0;

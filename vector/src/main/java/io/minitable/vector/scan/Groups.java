@@ -103,13 +103,24 @@ final class Groups {
         return pools.get(result);
     }
 
-    private long rowsOf(int group) {
+    long rowsOf(int group) {
         return counts(GroupLayout.ALL_ROWS).get(group);
     }
 
     /** The rows that have gone into a state. */
-    private long rowsOf(int group, GroupLayout.Result result) {
+    long rowsOf(int group, GroupLayout.Result result) {
         return counts(result.rows()).get(group) - counts(result.nulls()).get(group);
+    }
+
+    /** For some groups, the value of an aggregate that has no state, or else the rows that have gone into that. */
+    long[] countsOf(GroupLayout.Result result, int[] groups) {
+        long[] counts = counts(result.rows()).of(groups);
+        for (int leftOut : new int[] {result.nulls(), result.zeros()}) {
+            if (leftOut != GroupLayout.NONE) {
+                counts(leftOut).takeFrom(counts, groups);
+            }
+        }
+        return counts;
     }
 
     Grouping grouping(Compiler compiler, List<Scalar> by, long expectedRows) {
@@ -134,9 +145,8 @@ final class Groups {
         }
     }
 
-    /** Takes in the groups of other threads. */
+    /** Takes in the groups of other threads, before any is kept. */
     void merge(List<Groups> others, Workers workers) {
-        stamps.disown();
         List<int[]> into = table.addAll(Lists.transform(others, other -> other.table), workers);
         capacity = Math.max(capacity, table.size() + table.size() / 16 + 1);
         workers.runAll(IntStream.range(0, accumulators.size())
@@ -147,6 +157,15 @@ final class Groups {
                     }
                 })
                 .toList());
+    }
+
+    /** The number here of each of some other groups, whose keys have the same pools. Those that are missing are added, with no rows. */
+    int[] numbersOf(Groups others) {
+        int before = table.size();
+        int[] numbers = table.addAll(others.table);
+        emptied += table.size() - before;
+        makeRoom();
+        return numbers;
     }
 
     /** Notes the groups that rows are removed from. */
@@ -183,14 +202,15 @@ final class Groups {
     private void shift(GroupLayout.Result result, long x, long y) {
         for (int group = 0; group < table.size(); group++) {
             long rows = rowsOf(group, result);
-            if (rows > 0) {
+            if (rows != 0) {
                 state(result.state()).shift(group, rows, x, y);
                 stamps.touch(group);
             }
         }
     }
 
-    private static long numberOf(BigDecimal shift, int sign, Scalar argument) {
+    /** A shift as a value of an argument is held, which for a float is its bits. */
+    static long numberOf(BigDecimal shift, int sign, Scalar argument) {
         if (!ValueSet.canSpan(argument)) {
             throw new Rescan(Rescan.Reason.PARAMETERS);
         }
@@ -426,12 +446,7 @@ final class Groups {
                 return Computed.of(key(position, nulls(rows, group -> table.isNull(group, position))));
             }
             GroupLayout.Result result = layout.results().get(position - keys.size());
-            long[] counts = counts(result.rows()).of(groups);
-            for (int leftOut : new int[] {result.nulls(), result.zeros()}) {
-                if (leftOut != GroupLayout.NONE) {
-                    counts(leftOut).takeFrom(counts, groups);
-                }
-            }
+            long[] counts = countsOf(result, groups);
             if (result.state() == GroupLayout.NONE) {
                 return Computed.of(IntegerColumn.of(counts, null, groups.length));
             }

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.minitable.sql.function.Arguments;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.heap.Heap;
+import io.minitable.vector.page.Halves;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums of whole numbers. A sum is a signed {@code long} plus a carry times 2 to the 64th. */
@@ -125,9 +126,8 @@ final class IntegerSums implements Accumulator {
 
     @Override
     public void shift(int group, long rows, long x, long y) {
-        long low = rows * x;
-        add(group, low);
-        carry(group, Math.multiplyHigh(rows, x) + (low >>> 63));
+        add(group, rows * x);
+        carry(group, Halves.highOfProduct(rows, x));
     }
 
     @Override

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
-import io.minitable.sql.fragment.Drift;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.block.ShardView;
-import io.minitable.vector.block.Slice;
 import io.minitable.vector.heap.Claimant;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +22,6 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     private volatile Shape shape;
     private volatile @Nullable T result;
     private ShardView.@Nullable Mark mark;
-
-    /**
-     * What lies between a kept result and a query. The changes are to be applied with the old parameters. Then the crossing
-     * rows, which are visible at the new watermark, are to be taken out with the old ones and put in with the new.
-     */
-    record Move(Fragment from, Fragment to, ShardView.Changes changes, List<Slice> crossing, Drift drift) {}
 
     Kept(Shape shape) {
         this.shape = shape;
@@ -80,12 +71,8 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         try {
             latest = refreshed(scan, wanted, view);
         } catch (Rescan | Unsupported | MinitableException failure) {
-            // Some rows are added only to be removed, and must not fail the query. A scan finds any error that is real.
-            if (failure instanceof MinitableException error && !error.state().isDataException()) {
-                throw failure;
-            }
+            onScan.accept(Rescan.reasonOf(failure));
             result = null;
-            onScan.accept(failure instanceof Rescan rescan ? rescan.reason() : Rescan.Reason.ERROR);
             latest = build(scan, wanted.fragment(), view);
         }
         mark = view.mark();
@@ -126,14 +113,9 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         }
         ShardView.Changes changes =
                 view.changesSince(requireNonNull(mark)).orElseThrow(() -> new Rescan(Rescan.Reason.HISTORY));
-        Drift drift = Drift.between(shape, wanted);
-        if (drift == null || !ColumnBounds.headroomOf(view).allows(shape, wanted)) {
-            throw new Rescan(Rescan.Reason.PARAMETERS);
-        }
-        List<Slice> crossing =
-                CrossingRows.find(scan, drift.crossings(), List.of(shape.fragment(), wanted.fragment()), view);
+        Move move = Move.between(scan, shape, wanted, view, changes, view::slices);
         try {
-            refresh(kept, scan, new Move(shape.fragment(), wanted.fragment(), changes, crossing, drift), view);
+            refresh(kept, scan, move, view);
         } catch (RuntimeException | Error halfDone) {
             result = null;
             throw halfDone;

@@ -70,13 +70,8 @@ final class KeptGroups extends Kept<Groups> {
         if (!groups.areReadable()) {
             throw new Rescan(Rescan.Reason.HISTORY);
         }
-        GroupLayout after = move.from().equals(move.to()) ? groups.layout() : new GroupLayout(move.to());
-        // Two aggregates share a state while their parameters happen to be equal.
-        if (!after.results().equals(groups.layout().results())) {
-            throw new Rescan(Rescan.Reason.PARAMETERS);
-        }
-        boolean shifts = move.drift().shifts().stream().flatMap(List::stream).anyMatch(shift -> shift.signum() != 0);
-        if (leaders != null && (shifts || leaders.rank(move.to()) == null)) {
+        GroupLayout after = move.layoutAfter(groups.layout());
+        if (leaders != null && (move.shifts() || leaders.rank(move.to()) == null)) {
             throw new Rescan(Rescan.Reason.WORN);
         }
         scan.finishing(() -> apply(groups, after, scan, move));

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.core.MinitableException;
 /** A kept result cannot be brought up to date quickly and exactly, so the query is scanned. */
 public final class Rescan extends RuntimeException {
     /** These label a metric. */
@@ -23,7 +24,14 @@ public final class Rescan extends RuntimeException {
         this.reason = reason;
     }
 
-    Reason reason() {
-        return reason;
+    /**
+     * Why work on changes has failed, so that a scan must be tried. It throws a failure that no scan would avoid, such as a cancel. An
+     * error in a value is left to the scan to find, as it may come from a row that the scan would not meet.
+     */
+    static Reason reasonOf(RuntimeException failure) {
+        if (failure instanceof MinitableException error && !error.state().isDataException()) {
+            throw failure;
+        }
+        return failure instanceof Rescan rescan ? rescan.reason : Reason.ERROR;
     }
 }

@@ -9,6 +9,7 @@ import io.minitable.protocol.Subscription;
 import io.minitable.scheduling.Requester;
 import io.minitable.scheduling.WorkClock;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.function.Scalars;
 import io.minitable.types.value.PgType;
@@ -18,6 +19,7 @@ import io.minitable.vector.heap.Claimant;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,22 @@ public final class ScanExecutor {
     /** About how many rows a fragment would read, which is none if it can start from a kept result. */
     public long rowsToScan(Fragment fragment, ShardView view) {
         return isKept(fragment, view) ? 0 : Scan.maxRows(slicesToRead(fragment, view));
+    }
+
+    /** Likewise for a subscriber. A signed difference needs nothing that is kept, and another only the totals. */
+    public long rowsToScan(Fragment fragment, ShardView view, Subscription subscription) {
+        if (!Difference.isWithinReach(subscription, view)) {
+            return rowsToScan(fragment, view);
+        }
+        return subscription.getIsSigned() ? 0 : rowsToScan(keptForTotals(fragment, view), view);
+    }
+
+    /** What to keep for the sake of a fragment's totals. Counting its values would cost ten times as much. */
+    private Fragment keptForTotals(Fragment fragment, ShardView view) {
+        List<PartialAggregate> totals = fragment.totals();
+        return totals.size() == fragment.aggregates().size() || isKept(fragment, view)
+                ? fragment
+                : fragment.withAggregates(totals);
     }
 
     private boolean isKept(Fragment fragment, ShardView view) {
@@ -157,12 +175,42 @@ public final class ScanExecutor {
         public Results runWithReuse(Fragment fragment, long queryBytes, Subscription subscription) {
             check(fragment);
             try {
-                return fromKept(fragment, null, queryBytes, subscription);
+                return differenceFor(fragment, queryBytes, subscription)
+                        .orElseGet(() ->
+                                fromKept(fragment, null, queryBytes, all -> results(fragment, all, subscription)));
             } catch (GroupLimit.Exceeded tooMany) {
                 return ofManyGroups(
                         fragment,
                         named -> runWithReuse(named, queryBytes),
-                        leaders -> fromKept(fragment, leaders, queryBytes, Subscription.getDefaultInstance()));
+                        leaders ->
+                                fromKept(fragment, leaders, queryBytes, some -> results(fragment, some, !isScanned)));
+            }
+        }
+
+        /** Empty if the subscriber has to be sent everything. */
+        private Optional<Results> differenceFor(Fragment fragment, long queryBytes, Subscription subscription) {
+            if (!Difference.isWithinReach(subscription, view)) {
+                return Optional.empty();
+            }
+            var pages = new GroupPages(fragment, scan);
+            try {
+                Shape shape = Shape.of(fragment);
+                var difference = new Difference(scan, subscription.getBaseline(), shape, view, cache.wideCodes());
+                if (subscription.getIsSigned()) {
+                    cache.noteUse(shape, view);
+                    return Optional.of(new Results(fragment.results(), pages.signed(difference), true));
+                }
+                boolean lacksTotals = subscription.getBaseline().getLacksTotals();
+                return Optional.of(fromKept(
+                        keptForTotals(fragment, view),
+                        null,
+                        queryBytes,
+                        kept -> new Results(
+                                fragment.results(), pages.replacing(difference, kept, lacksTotals), !isScanned)));
+            } catch (Rescan | Unsupported | MinitableException failure) {
+                Rescan.Reason _ = Rescan.reasonOf(failure);
+                account.close();
+                return Optional.empty();
             }
         }
 
@@ -182,7 +230,7 @@ public final class ScanExecutor {
         }
 
         private Results fromKept(
-                Fragment fragment, @Nullable Leaders leaders, long queryBytes, Subscription subscription) {
+                Fragment fragment, @Nullable Leaders leaders, long queryBytes, Function<Groups, Results> writer) {
             Shape shape = Shape.of(fragment);
             ShapeCache<Kept<?>>.Entry claim = cache.claim(shape, leaders, view);
             claim.value().lock(checkpoint);
@@ -194,7 +242,7 @@ public final class ScanExecutor {
                         if (leaders == null && groups.size() >= GroupLimit.MANY_GROUPS && !cache.hasRoomFor(kept)) {
                             kept.noteTooMany();
                         }
-                        yield results(fragment, groups, subscription);
+                        yield writer.apply(groups);
                     }
                     case KeptRows kept ->
                         kept.get(scan, shape, view, this::noteScan)
@@ -225,9 +273,9 @@ public final class ScanExecutor {
         }
 
         private Results results(Fragment fragment, Groups groups, Subscription subscription) {
-            if (ChangedGroups.areWanted(subscription, groups)) {
-                var changes = new ChangedGroups(fragment, groups, scan);
-                return new Results(fragment.results(), changes.since(subscription.getKnown()), !isScanned);
+            if (subscription.getMaxGroups() > 0 && groups.size() <= subscription.getMaxGroups()) {
+                var pages = new GroupPages(fragment, scan);
+                return new Results(fragment.results(), pages.whole(groups, subscription.getIsSigned()), !isScanned);
             }
             return results(fragment, groups, !isScanned);
         }

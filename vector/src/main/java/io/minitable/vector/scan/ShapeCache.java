@@ -87,6 +87,14 @@ public final class ShapeCache<V> {
         /** Notes its size, and what a query has spent on it. Every claim must be followed by this. */
         public void weigh(long valueBytes, long spentNanos) {
             synchronized (ShapeCache.this) {
+                noteUse();
+                buildNanos = Math.max(buildNanos, spentNanos);
+                resize(valueBytes, usedNanos);
+            }
+        }
+
+        void noteUse() {
+            synchronized (ShapeCache.this) {
                 long now = System.nanoTime();
                 if (uses == 0 || now - countedNanos > ROUND_NANOS) {
                     periodNanos = uses == 0 ? MINUTE_NANOS : Math.max(MINUTE_NANOS, now - usedNanos);
@@ -95,8 +103,6 @@ public final class ShapeCache<V> {
                 }
                 usedNanos = now;
                 upkeepNanos = 0;
-                buildNanos = Math.max(buildNanos, spentNanos);
-                resize(valueBytes, now);
             }
         }
 

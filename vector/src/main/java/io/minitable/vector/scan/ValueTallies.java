@@ -13,8 +13,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How often each value occurs in each group. A shard never looks a value up: it only passes the counts on. So it keeps them as a log of the
- * pages that gateways are sent, and counts only the rows that have come or gone since the last step of that.
+ * How often each value occurs in each group. A shard never looks a value up: it only passes the counts on. So it keeps them as the pages
+ * that gateways are sent, and counts only the rows that have come or gone since the last of those.
  */
 final class ValueTallies implements Accumulator {
     private final boolean floats;

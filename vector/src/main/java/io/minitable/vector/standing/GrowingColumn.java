@@ -53,6 +53,20 @@ final class GrowingColumn {
         highs = highs == null ? null : Heap.copyOf(highs, length);
     }
 
+    /** It is 0 for NULL. */
+    long value(int row) {
+        return values[row];
+    }
+
+    /** For a column of counts. */
+    void add(int row, long more) {
+        values[row] += more;
+    }
+
+    long high(int row) {
+        return highs == null ? 0 : highs[row];
+    }
+
     void set(int row, long value, long high) {
         values[row] = value;
         if (nulls != null) {

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.minitable.core.KeyRange;
 import io.minitable.protocol.GroupChanges;
-import io.minitable.protocol.GroupsVersion;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.rewrite.Trees;
@@ -22,7 +22,6 @@ import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
 import io.minitable.vector.pair.PairPage;
 import io.minitable.vector.parallel.SpareCores;
-import io.minitable.vector.parallel.Workers;
 import io.minitable.vector.scan.KeyTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,19 +34,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of one read on all its shards. For one thread at a time. If a call fails, it is of no more use. */
 public final class MergedGroups {
-    private static final int BATCH_ROWS = 1024;
-
     /** Rows that no shard has any more stay, up to this many more than there are others. So do strings. */
     private static final int MAX_UNUSED = 1024;
 
     private final Object lineage = new Object();
-    private final List<PartialAggregate> aggregates;
     private final List<GrowingColumn> keys;
     private final List<GrowingColumn> totals;
-    private final ShardCopy[] shards;
+    private final Totals sources;
     private final @Nullable SummaryColumns summaries;
 
-    /** If not, the number of the shard is one more key, and the final step merges the shards' rows. */
+    private final boolean canMergeShards;
+
+    /** If not, the id of the shard's copy is one more key, and the final step merges the shards' rows. */
     private final boolean mergesShards;
 
     /** Intervals are told apart by their codes, which leaves it to the final step to merge a day with 24 hours. */
@@ -61,41 +59,55 @@ public final class MergedGroups {
     private long version;
     private boolean hasNegativeZero;
 
-    /** The fragment's states of counted values, if it has any, are those of the summaries. */
-    public MergedGroups(Fragment fragment, int shardCount, @Nullable SummaryColumns summaries) {
-        this.aggregates = totalsOf(fragment);
+    /**
+     * The fragment's states of counted values, if it has any, are those of the summaries.
+     *
+     * @param isSigned whether the answers are to a signed subscription
+     */
+    public MergedGroups(Fragment fragment, List<KeyRange> parts, boolean isSigned, @Nullable SummaryColumns summaries) {
+        List<PartialAggregate> aggregates = fragment.totals();
         this.keys = fragment.outputs().stream()
                 .map(key -> new GrowingColumn(key.type()))
                 .toList();
         this.totals = aggregates.stream()
                 .map(total -> new GrowingColumn(total.type()))
                 .toList();
-        this.shards = new ShardCopy[shardCount];
-        Arrays.setAll(shards, _ -> new ShardCopy(totals));
+        this.sources = isSigned ? new SummedTotals(fragment, totals) : new TotalsByShard(aggregates, totals);
         this.summaries = summaries;
-        this.mergesShards = shardCount == 1 || aggregates.stream().allMatch(TotalMerger::canMerge);
+        this.canMergeShards = aggregates.stream().allMatch(TotalMerger::canMerge);
+        this.mergesShards = canMergeShards || parts.size() == 1;
         List<SqlType> types = fragment.outputs().stream()
                 .map(key -> key.type().is(PgType.INTERVAL) ? SqlType.BIGINT : key.type())
                 .toList();
         this.hasUniqueKeys =
                 mergesShards && fragment.outputs().stream().map(Scalar::type).allMatch(KeyTable::canHold);
         this.rowsByKey = new KeyTable(mergesShards ? types : Trees.append(types, SqlType.BIGINT));
+        boolean _ = follow(parts);
     }
 
-    static List<PartialAggregate> totalsOf(Fragment fragment) {
-        return fragment.aggregates().stream()
-                .filter(aggregate -> aggregate.function() != PartialAggregate.Function.VALUE_COUNTS)
-                .toList();
+    /** Takes answers from these shards from now on, which have the same keys together. It is false if it cannot. */
+    public boolean follow(List<KeyRange> parts) {
+        if (mergesShards && !canMergeShards && parts.size() > 1) {
+            return false;
+        }
+        if (sources instanceof TotalsByShard byShard) {
+            byShard.follow(parts, changedRows);
+        }
+        return true;
     }
 
-    /** Its lineage is 0 if the shard's copy cannot be updated. */
-    public GroupsVersion versionOf(int shard) {
-        return shards[shard].version();
+    public boolean isSigned() {
+        return sources instanceof SummedTotals;
     }
 
-    /** Whether a shard's whole answer can take the place of its copy. Its pairs cannot be told from the other shards'. */
-    public boolean canReplace(int shard) {
-        return !shards[shard].hasPairs();
+    /** Whether a shard's difference must come with all its totals. */
+    public boolean lacksTotals(int shard) {
+        return sources instanceof TotalsByShard byShard && !byShard.shard(shard).hasAnswered();
+    }
+
+    /** Whether a shard's whole answer can take the place of its part. In sums and counted values, that cannot be told from the others'. */
+    public boolean canReplaceParts() {
+        return !isSigned() && summaries == null;
     }
 
     /**
@@ -103,64 +115,58 @@ public final class MergedGroups {
      *
      * @param room is told now and then how many more bytes than {@link #sizeBytes} are needed. It may throw
      */
-    public void apply(List<GroupChanges> answers, LongConsumer room) {
-        long newGroups = 0;
-        for (int shard = 0; shard < shards.length; shard++) {
-            if (answers.get(shard).getIsWhole()) {
-                for (int group = 0; group < shards[shard].groupCount(); group++) {
-                    changedRows.set(shards[shard].rowOf(group));
-                }
-                shards[shard] = new ShardCopy(totals);
-            }
-            newGroups += answers.get(shard).getKeysList().stream()
-                    .mapToLong(PageCodec::rowCount)
-                    .sum();
-        }
-        room.accept(newGroups * Long.BYTES * (3L * keys.size() + totals.size() + 4));
-        if (newGroups > 0) {
-            addKeys(answers, SpareCores.forRows(newGroups), room);
-        }
-        SpareCores.forRows(newGroups)
-                .map(
-                        IntStream.range(0, shards.length).boxed().toList(),
-                        shard -> shards[shard].apply(answers.get(shard)))
-                .forEach(changedRows::or);
-        for (int shard = 0; shard < shards.length; shard++) {
-            GroupChanges changes = answers.get(shard);
-            for (int i = 0; i < changes.getPairsCount(); i++) {
+    public void apply(List<GroupChanges> changes, LongConsumer room) {
+        List<int[]> rows = rowsOf(changes, room);
+        List<Totals.Answer> answers = new ArrayList<>();
+        for (int shard = 0; shard < changes.size(); shard++) {
+            GroupChanges answer = changes.get(shard);
+            answers.add(new Totals.Answer(answer, rows.get(shard)));
+            Arrays.stream(rows.get(shard)).forEach(changedRows::set);
+            for (int i = 0; i < answer.getPairsCount(); i++) {
                 requireNonNull(summaries)
-                        .add(changes.getPairStates(i), PairPage.decode(changes.getPairs(i)), shards[shard]);
+                        .add(answer.getPairStates(i), PairPage.decode(answer.getPairs(i)), rows.get(shard));
             }
         }
+        sources.take(answers, rowCount, changedRows, room);
         room.accept(0);
     }
 
     private record SentKeys(int shard, ByteString page) {}
 
-    private void addKeys(List<GroupChanges> answers, Workers workers, LongConsumer room) {
+    /** For each answer, the rows of its groups. Those that are new are added. */
+    private List<int[]> rowsOf(List<GroupChanges> answers, LongConsumer room) {
         List<SentKeys> sent = new ArrayList<>();
-        for (int shard = 0; shard < shards.length; shard++) {
+        int[] ends = Heap.ints(answers.size());
+        int groupCount = 0;
+        for (int shard = 0; shard < answers.size(); shard++) {
             for (ByteString page : answers.get(shard).getKeysList()) {
                 sent.add(new SentKeys(shard, page));
+                groupCount = Math.addExact(groupCount, PageCodec.rowCount(page));
             }
+            ends[shard] = groupCount;
         }
-        List<Page> pages = workers.map(sent, this::identities);
+        room.accept((long) groupCount * Long.BYTES * (3L * keys.size() + 4));
+        List<Page> pages = SpareCores.forRows(groupCount).map(sent, this::identities);
         int[] rows = rowsByKey.numbersOf(pages);
+        if (groupCount > 0 && rowsByKey.size() > rowCount) {
+            addRows(pages, rows, room);
+        }
+        return IntStream.range(0, ends.length)
+                .mapToObj(shard -> Arrays.copyOfRange(rows, shard == 0 ? 0 : ends[shard - 1], ends[shard]))
+                .toList();
+    }
+
+    private void addRows(List<Page> pages, int[] rows, LongConsumer room) {
         int first = rowCount;
-        room.accept((rowsByKey.size() - first)
-                        * (Long.BYTES * (keys.size() + totals.size() + 1L) + (long) Integer.BYTES * shards.length)
-                + (long) rows.length * Long.BYTES * (keys.size() + totals.size() + 1));
+        room.accept((rowsByKey.size() - first) * (Long.BYTES * (keys.size() + totals.size() + 1L))
+                + (long) rows.length * Long.BYTES * (keys.size() + 1));
         changedAt = Heap.ensureCapacity(changedAt, rowsByKey.size(), changedAt.length / 4);
         Iterables.concat(keys, totals).forEach(column -> column.makeRoom(rowsByKey.size()));
-        for (int page = 0, from = 0; page < pages.size(); page++) {
-            int[] theirRows =
-                    Arrays.copyOfRange(rows, from, from + pages.get(page).rowCount());
-            addRows(pages.get(page), theirRows);
-            shards[sent.get(page).shard].addGroups(
-                    theirRows, answers.get(sent.get(page).shard).getVersion().getGroupCount(), rowsByKey.size());
-            from += theirRows.length;
+        int from = 0;
+        for (Page page : pages) {
+            addRows(page, Arrays.copyOfRange(rows, from, from + page.rowCount()));
+            from += page.rowCount();
         }
-        changedRows.set(first, rowCount);
         if (summaries != null) {
             int[] added = IntStream.range(first, rowCount).toArray();
             summaries.addRows(
@@ -180,10 +186,8 @@ public final class MergedGroups {
         if (mergesShards) {
             return page;
         }
-        long[] same = Heap.longs(page.rowCount());
-        Arrays.fill(same, sent.shard);
-        return new Page(
-                same.length, Trees.append(page.columns(), Column.ofNumbers(SqlType.BIGINT, same.length, same, null)));
+        int id = ((TotalsByShard) sources).shard(sent.shard).id();
+        return new Page(page.rowCount(), Trees.append(page.columns(), Column.ofIntegers(page.rowCount(), _ -> id)));
     }
 
     /** Writes the keys of those of a page's rows that are new. */
@@ -217,46 +221,28 @@ public final class MergedGroups {
         }
     }
 
-    /** Merges the rows that have changed, once every shard's answer has been applied. The checkpoint may throw. */
-    public void settle(Runnable checkpoint) {
-        if (changedRows.isEmpty()) {
-            return;
-        }
-        version++;
+    /**
+     * Merges the rows that have changed, once every shard's answer has been applied. The checkpoint may throw.
+     *
+     * @return false if a signed sum of floats has lost too many digits, by cancelling. The groups are then of no more use
+     */
+    public boolean settle(Runnable checkpoint) {
         int[] all = Bitmaps.rows(changedRows.toLongArray());
-        List<Runnable> columns = new ArrayList<>(List.of(() -> stamp(all)));
-        IntStream.range(0, totals.size()).forEach(position -> columns.add(() -> merge(position, all, checkpoint)));
-        SpareCores.forRows(all.length).runAll(columns);
-        if (summaries != null) {
-            summaries.settle(all, row -> changedAt[row] = version, checkpoint);
+        if (!sources.settle(all, checkpoint)) {
+            return false;
         }
-        changedRows.clear();
-    }
-
-    private void merge(int position, int[] all, Runnable checkpoint) {
-        for (int from = 0; from < all.length; from += BATCH_ROWS) {
-            checkpoint.run();
-            int[] rows = Arrays.copyOfRange(all, from, Math.min(all.length, from + BATCH_ROWS));
-            int[] groups = Heap.ints(rows.length);
-            var merger = new TotalMerger(aggregates.get(position), rows.length);
-            for (ShardCopy shard : shards) {
-                if (shard.groupsOf(rows, groups)) {
-                    merger.add(shard.total(position), groups);
-                }
+        if (all.length > 0) {
+            version++;
+            for (int row : all) {
+                live.set(row, sources.isLive(row));
+                changedAt[row] = version;
             }
-            merger.writeTo(totals.get(position), rows);
-        }
-    }
-
-    private void stamp(int[] rows) {
-        for (int row : rows) {
-            int signs = -1;
-            for (ShardCopy shard : shards) {
-                signs &= shard.groupOf(row);
+            if (summaries != null) {
+                summaries.settle(all, row -> changedAt[row] = version, checkpoint);
             }
-            live.set(row, signs >= 0);
-            changedAt[row] = version;
+            changedRows.clear();
         }
+        return true;
     }
 
     /** The keys, the totals and the summaries, with no copy. It is true until the next {@link #settle} without a {@link #detach}. */
@@ -276,9 +262,10 @@ public final class MergedGroups {
     /** Whether it is not mostly what has been removed. Which zero a row shows as its key depends on rows that may go. */
     public boolean isWorthKeeping() {
         long used = live.cardinality();
+        int shardCount = sources instanceof TotalsByShard byShard ? byShard.shardCount() : 1;
         return !hasNegativeZero
                 && rowCount <= 2 * used + MAX_UNUSED
-                && totals.stream().allMatch(total -> total.dictionarySize() <= 2 * used * shards.length + MAX_UNUSED);
+                && totals.stream().allMatch(total -> total.dictionarySize() <= 2 * used * shardCount + MAX_UNUSED);
     }
 
     public long sizeBytes() {
@@ -288,9 +275,6 @@ public final class MergedGroups {
         for (GrowingColumn column : Iterables.concat(keys, totals)) {
             bytes += column.sizeBytes() + column.dictionaryBytes();
         }
-        for (ShardCopy shard : shards) {
-            bytes += shard.sizeBytes();
-        }
-        return bytes + (summaries == null ? 0 : summaries.sizeBytes());
+        return bytes + sources.sizeBytes() + (summaries == null ? 0 : summaries.sizeBytes());
     }
 }

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the plain rows that a shard has sent, as it does from DuckDB, into a whole answer that has no version. */
+/** Turns the plain rows that a shard has sent, as it does from DuckDB, into a whole answer. */
 public final class RowsAsChanges {
     private final Fragment fragment;
     private final List<SqlType> keyTypes;
@@ -27,7 +27,7 @@ public final class RowsAsChanges {
     public RowsAsChanges(Fragment fragment) {
         this.fragment = fragment;
         this.keyTypes = fragment.outputs().stream().map(Scalar::type).toList();
-        List<PartialAggregate> totals = MergedGroups.totalsOf(fragment);
+        List<PartialAggregate> totals = fragment.totals();
         totals.forEach(total -> totalTypes.add(total.type()));
         this.firstState = keyTypes.size() + totals.size();
     }

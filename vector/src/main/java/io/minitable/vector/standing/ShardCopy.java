@@ -1,8 +1,6 @@
 package io.minitable.vector.standing;
 
 import com.google.protobuf.ByteString;
-import io.minitable.protocol.GroupChanges;
-import io.minitable.protocol.GroupsVersion;
 import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
@@ -11,116 +9,105 @@ import io.minitable.vector.page.PageCodec;
 import java.util.BitSet;
 import java.util.List;
 
-/**
- * The totals of one shard's groups, by their numbers there. They are kept apart from the other shards', since a maximum or a sum of
- * floats cannot be taken out of a merged one again.
- */
+/** The totals of one shard's groups, each in the <i>place</i> that it got when it first came. */
 final class ShardCopy {
+    private static final Column NUMBERS = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
+
+    private final int id;
     private final List<GrowingColumn> totals;
-    private GroupsVersion version = GroupsVersion.getDefaultInstance();
-    private int groupCount;
-    private int[] rows = {};
+    private int placeCount;
 
-    /** For each row, its group plus one, or 0 if this shard has no rows with its keys. */
-    private int[] liveGroups = {};
+    /** For each row, its place plus one, negated while the shard has no rows with its keys; or 0 if it has no place. */
+    private int[] places = {};
 
-    private boolean hasPairs;
+    private boolean hasAnswered;
 
-    ShardCopy(List<GrowingColumn> merged) {
+    /** No other shard of the read has ever had the id. */
+    ShardCopy(int id, List<GrowingColumn> merged) {
+        this.id = id;
         this.totals = merged.stream().map(GrowingColumn::sibling).toList();
     }
 
-    GroupsVersion version() {
-        return version;
+    int id() {
+        return id;
     }
 
-    private void makeRoom(int groups) {
-        rows = groups > rows.length ? Heap.copyOf(rows, GrowingColumn.grown(rows.length, groups)) : rows;
-        totals.forEach(column -> column.makeRoom(groups));
+    boolean hasAnswered() {
+        return hasAnswered;
     }
 
-    int groupCount() {
-        return groupCount;
-    }
-
-    int rowOf(int group) {
-        return rows[group];
+    int rowCapacity() {
+        return places.length;
     }
 
     /** It is -1 if the shard has no rows for it. */
-    int groupOf(int row) {
-        return row < liveGroups.length ? liveGroups[row] - 1 : -1;
+    int placeOf(int row) {
+        return row < places.length ? Math.max(0, places[row]) - 1 : -1;
     }
 
-    /** Writes the group of each of some rows, and says whether it has any of them. */
-    boolean groupsOf(int[] wanted, int[] groups) {
+    /** Writes the place of each of some rows, and says whether it has any of them. */
+    boolean placesOf(int[] wanted, int[] found) {
         int signs = -1;
         for (int i = 0; i < wanted.length; i++) {
-            groups[i] = groupOf(wanted[i]);
-            signs &= groups[i];
+            found[i] = placeOf(wanted[i]);
+            signs &= found[i];
         }
         return signs >= 0;
     }
 
-    /** Gives the next groups their rows, on its way to so many groups among so many rows. */
-    void addGroups(int[] theirRows, int expectedGroups, int rowCount) {
-        makeRoom(Math.max(expectedGroups, groupCount + theirRows.length));
-        System.arraycopy(theirRows, 0, rows, groupCount, theirRows.length);
-        groupCount += theirRows.length;
-        liveGroups = Heap.ensureCapacity(liveGroups, rowCount, liveGroups.length / 4);
-    }
-
-    /** Takes in the totals of an answer whose new groups have their rows, and gives the rows that they change. */
-    BitSet apply(GroupChanges changes) {
-        version = changes.getVersion();
-        hasPairs |= changes.getPairsCount() > 0;
-        var changedRows = new BitSet();
-        Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
-        for (ByteString page : changes.getTotalsList()) {
-            replace(
-                    PageCodec.decode(
-                            page, i -> i < 2 ? number : totals.get(i - 2).view(0)),
-                    changedRows);
+    /** Forgets all its groups, and notes their rows. */
+    void clear(BitSet changedRows) {
+        for (int row = 0; row < places.length; row++) {
+            if (places[row] > 0) {
+                changedRows.set(row);
+            }
+            places[row] = 0;
         }
-        return changedRows;
+        placeCount = 0;
     }
 
-    private void replace(Page page, BitSet changedRows) {
-        long[] groups = page.columns().get(0).values();
+    /** Replaces the totals of an answer's groups. */
+    void apply(Totals.Answer answer, int rowCount) {
+        hasAnswered = true;
+        places = Heap.ensureCapacity(places, rowCount, places.length / 4);
+        int firstNew = placeCount;
+        for (int row : answer.rows()) {
+            places[row] = places[row] == 0 ? - ++placeCount : places[row];
+        }
+        totals.forEach(column -> column.makeRoom(placeCount));
+        boolean areAllNew = placeCount - firstNew == answer.rows().length;
+        for (ByteString bytes : answer.changes().getTotalsList()) {
+            Page page = PageCodec.decode(
+                    bytes, i -> i < 2 ? NUMBERS : totals.get(i - 2).view(0));
+            replace(page, answer.rowsOf(page), areAllNew);
+        }
+    }
+
+    /** The places of a page's groups follow each other if all of the answer's are new. */
+    private void replace(Page page, int[] rows, boolean areAllNew) {
         long[] hasRows = page.columns().get(1).values();
-        for (int i = 0; i < page.rowCount(); i++) {
-            int row = rows[(int) groups[i]];
-            liveGroups[row] = (int) (hasRows[i] * (groups[i] + 1));
-            changedRows.set(row);
+        for (int i = 0; i < rows.length; i++) {
+            places[rows[i]] = hasRows[i] > 0 ? Math.abs(places[rows[i]]) : -Math.abs(places[rows[i]]);
         }
-        boolean isUnbroken = groups.length > 0 && groups[groups.length - 1] - groups[0] == groups.length - 1;
         for (int position = 0; position < totals.size(); position++) {
             GrowingColumn total = totals.get(position);
             Column sent = page.columns().get(2 + position);
-            if (isUnbroken) {
-                total.setAll((int) groups[0], sent);
+            if (areAllNew && rows.length > 0) {
+                total.setAll(Math.abs(places[rows[0]]) - 1, sent);
             } else {
-                for (int i = 0; i < page.rowCount(); i++) {
-                    total.set((int) groups[i], sent, i);
+                for (int i = 0; i < rows.length; i++) {
+                    total.set(Math.abs(places[rows[i]]) - 1, sent, i);
                 }
             }
         }
     }
 
     Column total(int position) {
-        return totals.get(position).view(groupCount);
-    }
-
-    /** Whether it has sent any counted values, which are merged with no copy. */
-    boolean hasPairs() {
-        return hasPairs;
+        return totals.get(position).view(placeCount);
     }
 
     long sizeBytes() {
-        long bytes = (long) Integer.BYTES * (rows.length + liveGroups.length);
-        for (GrowingColumn total : totals) {
-            bytes += total.sizeBytes();
-        }
-        return bytes;
+        return (long) Integer.BYTES * places.length
+                + totals.stream().mapToLong(GrowingColumn::sizeBytes).sum();
     }
 }

@@ -83,10 +83,10 @@ public final class SummaryColumns {
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
     }
 
-    /** Takes in a page of {@code GroupChanges.pairs}, whose owners are a shard's groups. */
-    void add(int state, PairPage page, ShardCopy shard) {
+    /** Takes in a page of {@code GroupChanges.pairs}, whose owners are an answer's groups, which have these rows. */
+    void add(int state, PairPage page, int[] rows) {
         pending.get(state).add(page, group -> {
-            int row = shard.rowOf(group);
+            int row = rows[group];
             return (scopes.scopeOf(row) << partBits) | scopes.partOf(row);
         });
     }

@@ -12,6 +12,7 @@ import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
+import io.minitable.vector.page.Halves;
 import io.minitable.vector.scan.TwoSum;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -80,13 +81,16 @@ final class TotalMerger {
             rests[i] = Double.doubleToRawLongBits(Double.longBitsToDouble(rests[i]) + TwoSum.errorOf(sum, addend));
             return;
         }
-        long sum = values[i] + value;
-        long carry = ((values[i] ^ sum) & (value ^ sum)) < 0 ? Long.signum(value) : 0;
-        values[i] = sum;
-        rests[i] = LongMath.saturatedAdd(rests[i] + carry, high);
-        if (rests[i] >= MAX_HIGH || rests[i] <= -MAX_HIGH) {
+        rests[i] = checkedHigh(LongMath.saturatedAdd(rests[i] + Halves.carryOf(values[i], value), high));
+        values[i] += value;
+    }
+
+    /** Fails if a sum with this high half has too many digits. */
+    static long checkedHigh(long high) {
+        if (high >= MAX_HIGH || high <= -MAX_HIGH) {
             throw SqlState.NUMERIC_OUT_OF_RANGE.error("a sum has more than " + SqlType.MAX_DIGITS + " digits");
         }
+        return high;
     }
 
     private int compare(long value, long high, int i, Column parts) {

@@ -23,13 +23,10 @@ class PairsTest {
     /** Values that lie close together get runs, and the others pages, which are added up early if they repeat. */
     @ParameterizedTest
     @CsvSource({"3, 50, 1", "3, 200000, 1", "2, 30000, 1000003", "20000, 40, 1", "400, 900, 1", "1, 2000000000, 77"})
-    void readersOfAnyAgeCatchUpWithTheLog(int owners, int values, long spacing) {
+    void theLogHasThePresentRowsAndLittleElse(int owners, int values, long spacing) {
         var random = new Random(values);
         var log = new PairLog(false);
         List<Pair> rows = new ArrayList<>();
-        List<Multiset<Pair>> copies = List.of(HashMultiset.create(), HashMultiset.create());
-        long[] known = new long[copies.size()];
-        int restarts = 0;
         for (int step = 0; step < 9; step++) {
             long drift = (long) step * (values / 7) - values / 2;
             List<Pair> added = Stream.generate(
@@ -51,19 +48,11 @@ class PairsTest {
             log.append(counter.summed(Workers.ALONE));
             log.compact(Workers.ALONE);
 
-            for (int reader = 0; reader < (step % 8 == 0 ? 2 : 1); reader++) {
-                if (!log.reachesBackTo(known[reader])) {
-                    assertThat(reader).as("the one that is a step behind").isNotZero();
-                    copies.get(reader).clear();
-                    known[reader] = 0;
-                    restarts++;
-                }
-                replay(log.after(known[reader]), copies.get(reader));
-                known[reader] = log.length();
-                assertThat(copies.get(reader).equals(HashMultiset.create(rows))).isTrue();
-            }
+            Multiset<Pair> copy = HashMultiset.create();
+            replay(log.pages(), copy);
+            assertThat(copy.equals(HashMultiset.create(rows))).isTrue();
+            assertThat(log.sizeBytes()).isLessThan(4 * log.summed().sizeBytes() + (64 << 10));
         }
-        assertThat(restarts).isEqualTo(owners * values < 1000 ? 0 : 1);
     }
 
     private static void count(PairCounter counter, List<Pair> rows, int sign, int[] numbers) {
