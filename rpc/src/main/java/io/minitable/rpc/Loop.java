@@ -14,6 +14,11 @@ public interface Loop extends Executor {
     /** The node's monotonic clock. Only differences mean anything. */
     long nanoTime();
 
+    /** As {@link #execute}, in the same order, but a loop that sleeps may run the task only when something else wakes it. */
+    default void executeLazily(Runnable task) {
+        execute(task);
+    }
+
     Timer schedule(Duration delay, Runnable task);
 
     /** Runs the task after each interval, counted from the end of its last run. */

@@ -1,5 +1,6 @@
 package io.minitable.rpc;
 
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -12,9 +13,14 @@ import com.google.protobuf.Parser;
  * @param isForClients whether Java clients call it. They may be older than the cluster, so they skip what they do not know in an answer.
  */
 public record Method<Q extends MessageLite, R extends MessageLite>(
-        String name, Lane lane, Parser<Q> requestParser, Parser<R> responseParser, boolean isForClients) {
+        String name,
+        Lane lane,
+        Parser<Q> requestParser,
+        Parser<R> responseParser,
+        boolean isForClients,
+        Function<Q, Urgency> urgency) {
     public Method(String name, Lane lane, Parser<Q> requestParser, Parser<R> responseParser) {
-        this(name, lane, requestParser, responseParser, false);
+        this(name, lane, requestParser, responseParser, false, _ -> lane == Lane.PROBE ? Urgency.SOME : Urgency.HIGH);
     }
 
     /** The live and bulk lanes each have a connection to a peer, so large transfers never stand in front of small messages. */
@@ -36,7 +42,11 @@ public record Method<Q extends MessageLite, R extends MessageLite>(
     }
 
     public Method<Q, R> forClients() {
-        return new Method<>(name, lane, requestParser, responseParser, true);
+        return new Method<>(name, lane, requestParser, responseParser, true, urgency);
+    }
+
+    public Method<Q, R> withUrgency(Function<Q, Urgency> ofRequest) {
+        return new Method<>(name, lane, requestParser, responseParser, isForClients, ofRequest);
     }
 
     /** Refuses what {@link KnownFields} does. The message shares nothing with the bytes. */

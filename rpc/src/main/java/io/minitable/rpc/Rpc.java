@@ -33,6 +33,14 @@ public interface Rpc {
     <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 
+    /**
+     * Reads the sockets whose requests can wait, and leaves them unread until the next call of this or of {@link #readAllPromptly}.
+     * It is for {@link ReadTurns}, and only ever delays messages, so an implementation may ignore both.
+     */
+    default void readWaitingSockets() {}
+
+    default void readAllPromptly() {}
+
     /** Names the controllers. They relay calls round a cut link to each other, and to nobody else. */
     default void nameControllers(Collection<String> addresses) {}
 

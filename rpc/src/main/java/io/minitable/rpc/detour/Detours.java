@@ -269,6 +269,16 @@ public final class Detours {
         }
 
         @Override
+        public void readWaitingSockets() {
+            rpc.readWaitingSockets();
+        }
+
+        @Override
+        public void readAllPromptly() {
+            rpc.readAllPromptly();
+        }
+
+        @Override
         public void nameControllers(Collection<String> addresses) {
             nodes.addControllers(addresses);
         }

@@ -1,5 +1,6 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.rpc.Urgency;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.Empty;
@@ -23,9 +24,10 @@ import java.time.Duration;
 public final class TabletMethods {
     public static final Method<WriteRequest, WriteResponse> WRITE = Method.live(
                     "tablet.write", WriteRequest.parser(), WriteResponse.parser())
-            .forClients();
+            .forClients()
+            .withUrgency(TabletMethods::urgencyOf);
     public static final Method<GetRequest, GetResponse> GET =
-            Method.live("tablet.get", GetRequest.parser(), GetResponse.parser()).forClients();
+            Method.live("tablet.get", GetRequest.parser(), GetResponse.parser()).forClients().withUrgency(_ -> Urgency.SOME);
     public static final Method<VersionRequest, TabletVersion> VERSION = Method.live(
                     "tablet.version", VersionRequest.parser(), TabletVersion.parser())
             .forClients();
@@ -54,4 +56,12 @@ public final class TabletMethods {
             "Try again, end idle REPEATABLE READ blocks and cursors, or raise tablet.max_pins.";
 
     private TabletMethods() {}
+
+    /** A commit's later steps wait for the rows that it stages, and so do the keys that it has locked. */
+    public static Urgency urgencyOf(WriteRequest write) {
+        if (write.hasStage()) {
+            return Urgency.HIGH;
+        }
+        return write.getAwaited() ? Urgency.SOME : Urgency.NONE;
+    }
 }

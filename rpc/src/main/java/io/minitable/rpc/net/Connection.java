@@ -1,5 +1,6 @@
 package io.minitable.rpc.net;
 
+import io.minitable.rpc.Urgency;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Build;
 import io.minitable.protocol.BuildDescription;
@@ -37,9 +38,19 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
     private static final int BUFFER_BYTES = 16 * 1024;
 
+    /** A larger frame would take several turns to pass through a socket. */
+    private static final int MAX_WAITING_FRAME_BYTES = 64 * 1024;
+
+    private static final int LEAD_TO_WAIT = 8;
+
     private final List<ByteBuf> gathered = new ArrayList<>();
     private final CompletableFuture<Optional<Build>> peerBuild = new CompletableFuture<>();
     private @Nullable Channel channel;
+    private SocketSets.@Nullable Member socket;
+
+    /** By how many the latest requests of no urgency outnumber the others, up to twice what lets the socket wait. */
+    private int unhurriedLead;
+
     private long gatheredBytes;
     private boolean hasGreeted;
     private boolean hasReceived;
@@ -79,12 +90,31 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             channel.eventLoop().execute(this::flush);
         }
         int size = Frame.size(message);
+        noteFrame(size);
         if (gathered.isEmpty() || gathered.getLast().writableBytes() < size) {
             gathered.add(ByteBufAllocator.DEFAULT.directBuffer(Math.max(size, BUFFER_BYTES)));
         }
         Frame.write(gathered.getLast(), kind, methodId, callId, message);
         gatheredBytes += size;
         countUnsent(size);
+    }
+
+    /** Notes a request that goes either way, and so whether the socket may wait for turns. */
+    final void noteRequest(Urgency urgency) {
+        unhurriedLead = switch (urgency) {
+            case NONE -> Math.min(unhurriedLead + 1, 2 * LEAD_TO_WAIT);
+            case SOME -> Math.max(unhurriedLead - 1, 0);
+            case HIGH -> 0;
+        };
+        if (socket != null) {
+            socket.allowWaiting(unhurriedLead >= LEAD_TO_WAIT);
+        }
+    }
+
+    private void noteFrame(int bytes) {
+        if (bytes > MAX_WAITING_FRAME_BYTES) {
+            noteRequest(Urgency.HIGH);
+        }
     }
 
     /** Says which build this is, once. */
@@ -141,6 +171,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public final void channelActive(ChannelHandlerContext context) {
         channel = context.channel();
+        socket = channel.eventLoop() instanceof IoThread thread ? thread.sockets().memberOf(channel) : null;
         if (closed) {
             context.close();
         } else {
@@ -151,6 +182,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
         hasReceived = true;
+        noteFrame(bytes.readableBytes());
         Frame frame = Frame.read(bytes);
         if (frame.kind() == Frame.HELLO) {
             greet();

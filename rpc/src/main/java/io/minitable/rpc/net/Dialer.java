@@ -2,7 +2,6 @@ package io.minitable.rpc.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,12 +17,12 @@ final class Dialer {
     private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(50);
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-    private final EventLoop thread;
+    private final IoThread thread;
     private final ThreadLoop loop;
     private final @Nullable NodeTls tls;
     private final Map<String, OutboundConnection> connections = new HashMap<>();
 
-    Dialer(EventLoop thread, ThreadLoop loop, @Nullable NodeTls tls) {
+    Dialer(IoThread thread, ThreadLoop loop, @Nullable NodeTls tls) {
         this.thread = thread;
         this.loop = loop;
         this.tls = tls;
@@ -36,6 +35,11 @@ final class Dialer {
     /** Any thread may call. */
     void withConnectionTo(String address, Consumer<OutboundConnection> use) {
         loop.runSoon(() -> use.accept(connectionTo(address)));
+    }
+
+    /** Any thread may call. Every connection of this thread is meant, also those that others have opened. */
+    void withSockets(Consumer<SocketSets> use) {
+        loop.runSoon(() -> use.accept(thread.sockets()));
     }
 
     int connectionCount() {

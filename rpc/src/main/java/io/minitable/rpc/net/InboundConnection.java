@@ -32,7 +32,7 @@ final class InboundConnection extends Connection {
     private final ThreadLoop ioLoop;
     private final Claim unsent;
     private long unsentBytes;
-    private long pingedNanos;
+    private long spokeNanos;
 
     /** A method's handler, and the loop that it runs on. */
     record Service<Q extends MessageLite, R extends MessageLite>(
@@ -42,7 +42,7 @@ final class InboundConnection extends Connection {
         this.unsent = memory.claim(Use.REPLIES);
         this.services = services;
         this.ioLoop = ioLoop;
-        this.pingedNanos = ioLoop.nanoTime();
+        this.spokeNanos = ioLoop.nanoTime();
     }
 
     @Override
@@ -89,6 +89,7 @@ final class InboundConnection extends Connection {
             }
             return;
         }
+        noteRequest(service.method.urgency().apply(request));
         if (frame.kind() == Frame.ONE_WAY) {
             service.loop.runSoon(() -> {
                 var _ = service.handler.apply(request);
@@ -120,15 +121,18 @@ final class InboundConnection extends Connection {
     }
 
     private void answer(byte kind, long callId, MessageLite message) {
-        ioLoop.runSoon(() -> write(kind, 0, callId, message));
+        ioLoop.runSoon(() -> {
+            spokeNanos = ioLoop.nanoTime();
+            write(kind, 0, callId, message);
+        });
     }
 
     /** On a slow link the caller's ping waits behind its requests, and it would take that for silence. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         long nowNanos = ioLoop.nanoTime();
-        if (nowNanos - pingedNanos >= OutboundConnection.CHECK_INTERVAL.toNanos()) {
-            pingedNanos = nowNanos;
+        if (nowNanos - spokeNanos >= OutboundConnection.CHECK_INTERVAL.toNanos()) {
+            spokeNanos = nowNanos;
             write(Frame.PING, 0, 0, Empty.getDefaultInstance());
         }
     }

@@ -1,5 +1,6 @@
 package io.minitable.rpc.net;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.Empty;
@@ -36,7 +37,26 @@ final class OutboundConnection extends Connection {
     private long closedAtNanos;
     private String closeReason = "";
 
-    private record Call<R extends MessageLite>(Method<?, R> method, CompletableFuture<R> result, Loop.Timer timeout) {
+    private static final class Call<R extends MessageLite> {
+        final Method<?, R> method;
+        final CompletableFuture<R> result;
+        final long deadlineNanos;
+
+        /** Null while the deadline is so far off that a later check is in time to set it. Most calls never need one. */
+        Loop.@Nullable Timer timeout;
+
+        Call(Method<?, R> method, CompletableFuture<R> result, long deadlineNanos) {
+            this.method = method;
+            this.result = result;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        void cancelTimeout() {
+            if (timeout != null) {
+                timeout.cancel();
+            }
+        }
+
         void answer(Frame frame) throws IOException {
             try {
                 result.complete(method.parseResponse(frame.message()));
@@ -60,18 +80,29 @@ final class OutboundConnection extends Connection {
             return;
         }
         long callId = ++lastCallId;
-        Loop.Timer timer = loop.schedule(timeout, () -> fail(callId, "timed out", true));
-        calls.put(callId, new Call<>(method, result, timer));
+        long nowNanos = loop.nanoTime();
+        Call<R> call = new Call<>(method, result, nowNanos + timeout.toNanos());
+        calls.put(callId, call);
+        setTimeoutIfNear(callId, call, nowNanos);
         idleChecks = 0;
+        noteRequest(method.urgency().apply(request));
         write(Frame.REQUEST, method.id(), callId, request);
     }
 
+    private void setTimeoutIfNear(long callId, Call<?> call, long nowNanos) {
+        long leftNanos = call.deadlineNanos - nowNanos;
+        if (call.timeout == null && leftNanos < 2 * CHECK_INTERVAL.toNanos()) {
+            call.timeout = loop.schedule(Duration.ofNanos(leftNanos), () -> fail(callId, "timed out", true));
+        }
+    }
+
     /** Says whether the message was queued. */
-    boolean send(Method<?, Empty> method, MessageLite message) {
+    <Q extends MessageLite> boolean send(Method<Q, Empty> method, Q message) {
         if (isClosed() || isBacklogged()) {
             return false;
         }
         idleChecks = 0;
+        noteRequest(method.urgency().apply(message));
         write(Frame.ONE_WAY, method.id(), 0, message);
         return true;
     }
@@ -93,11 +124,13 @@ final class OutboundConnection extends Connection {
             default -> fail(frame.callId(), "it does not serve " + call.method.name(), false);
         }
         calls.remove(frame.callId());
-        call.timeout.cancel();
+        call.cancelTimeout();
     }
 
     /** To be called once in each {@link #CHECK_INTERVAL}. */
     void check() {
+        long nowNanos = loop.nanoTime();
+        calls.forEach((callId, call) -> setTimeoutIfNear(callId, call, nowNanos));
         if (calls.isEmpty() && ++idleChecks > MAX_IDLE_CHECKS) {
             close("idle");
         } else if (calls.isEmpty() && idleChecks > 1 && silentChecks == 0) {
@@ -127,7 +160,7 @@ final class OutboundConnection extends Connection {
     private void fail(long callId, String reason, boolean mayHaveArrived) {
         Call<?> call = calls.remove(callId);
         if (call != null) {
-            call.timeout.cancel();
+            call.cancelTimeout();
             call.result.completeExceptionally(new NoAnswerException(address, reason, mayHaveArrived));
         }
     }

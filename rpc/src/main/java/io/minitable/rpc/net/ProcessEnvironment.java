@@ -1,5 +1,6 @@
 package io.minitable.rpc.net;
 
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.minitable.core.Build;
@@ -12,8 +13,6 @@ import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -85,7 +84,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             Settings settings,
             MeterRegistry meters,
             BiConsumer<String, Throwable> onHalt,
-            List<EventLoop> ioThreads) {
+            List<IoThread> ioThreads) {
         List<ExecutorService> threads = new CopyOnWriteArrayList<>(ioThreads);
         MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory()).reportingTo(meters);
         Optional<Certificates> certificates = Optional.of(settings.text(CERTIFICATES_SETTING, ""))
@@ -98,7 +97,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                 ioThreads.getFirst(),
                 ioThreads.getLast(),
                 () -> {
-                    EventLoop thread = newIoThread("calls");
+                    IoThread thread = newIoThread("calls");
                     threads.add(thread);
                     return thread;
                 },
@@ -109,8 +108,8 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
         return new ProcessEnvironment(shared, loopOn(ioThreads.getFirst(), onHalt));
     }
 
-    private static EventLoop newIoThread(String name) {
-        return new MultiThreadIoEventLoopGroup(1, threads(name), Transport.BEST.handlers()).next();
+    private static IoThread newIoThread(String name) {
+        return new IoThread(threads(name));
     }
 
     /** The environment of a program that calls nodes and is not one. */
@@ -136,7 +135,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
         return shared.certificates;
     }
 
-    private static ThreadLoop loopOn(EventExecutor thread, BiConsumer<String, Throwable> onHalt) {
+    private static ThreadLoop loopOn(SingleThreadEventExecutor thread, BiConsumer<String, Throwable> onHalt) {
         return new ThreadLoop(thread, thrown -> onHalt.accept("a task threw", thrown));
     }
 
@@ -168,7 +167,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
 
     @Override
     public ProcessEnvironment withNewLoop(String name) {
-        EventLoop thread = new DefaultEventLoop(threads(name));
+        DefaultEventLoop thread = new DefaultEventLoop(threads(name));
         shared.threads.add(thread);
         return new ProcessEnvironment(shared, loopOn(thread, shared.onHalt));
     }

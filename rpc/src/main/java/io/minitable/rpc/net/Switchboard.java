@@ -16,7 +16,6 @@ import io.minitable.rpc.net.InboundConnection.Service;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A process's listening socket, the handlers of its methods, and its calls to peers. */
 final class Switchboard {
-    private final EventLoop ioThread;
+    private final IoThread ioThread;
     private final ThreadLoop ioLoop;
     private final @Nullable Certificates certificates;
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
@@ -44,10 +43,10 @@ final class Switchboard {
     /** The bulk lane's calls are made on {@code bulkThread}, which may be the I/O thread. */
     Switchboard(
             String selfAddress,
-            EventLoop ioThread,
-            EventLoop bulkThread,
-            Supplier<EventLoop> newThread,
-            Function<EventLoop, ThreadLoop> loops,
+            IoThread ioThread,
+            IoThread bulkThread,
+            Supplier<IoThread> newThread,
+            Function<IoThread, ThreadLoop> loops,
             @Nullable Certificates certificates,
             MeterRegistry meters) {
         this.ioThread = ioThread;
@@ -55,7 +54,7 @@ final class Switchboard {
         this.certificates = certificates;
         NodeTls tls = certificates == null ? null : certificates.forNodeClient();
         this.live = new Dialers(new Dialer(ioThread, ioLoop, tls), () -> {
-            EventLoop thread = newThread.get();
+            IoThread thread = newThread.get();
             return new Dialer(thread, loops.apply(thread), tls);
         });
         this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
@@ -157,6 +156,16 @@ final class Switchboard {
                     dropped.increment();
                 }
             });
+        }
+
+        @Override
+        public void readWaitingSockets() {
+            live.all().forEach(dialer -> dialer.withSockets(SocketSets::readWaiting));
+        }
+
+        @Override
+        public void readAllPromptly() {
+            live.all().forEach(dialer -> dialer.withSockets(SocketSets::endTurns));
         }
 
         @Override

@@ -3,7 +3,7 @@ package io.minitable.rpc.net;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.rpc.Histogram;
 import io.minitable.rpc.Loop;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
@@ -15,10 +15,10 @@ import java.util.function.LongConsumer;
 final class ThreadLoop implements Loop {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(25);
 
-    private final EventExecutor executor;
+    private final SingleThreadEventExecutor executor;
     private final Consumer<Throwable> onFailure;
 
-    ThreadLoop(EventExecutor executor, Consumer<Throwable> onFailure) {
+    ThreadLoop(SingleThreadEventExecutor executor, Consumer<Throwable> onFailure) {
         this.executor = executor;
         this.onFailure = onFailure;
     }
@@ -38,6 +38,15 @@ final class ThreadLoop implements Loop {
             executor.execute(() -> guard(task));
         } catch (RejectedExecutionException shutDown) {
             // Nobody is left to want the result.
+        }
+    }
+
+    @Override
+    public void executeLazily(Runnable task) {
+        try {
+            executor.lazyExecute(() -> guard(task));
+        } catch (RejectedExecutionException shutDown) {
+            // As above.
         }
     }
 
