@@ -25,6 +25,11 @@ public interface StateStore<R> {
         return false;
     }
 
+    /** Whether it proposes seldom and at the same instants as its peers, so that a sync should wait for their entries. */
+    default boolean takesLongTurns() {
+        return false;
+    }
+
     /** Whether its machines have long applied nothing, or cannot be read. Its replicas then lead only if no other can. */
     default boolean isStuck() {
         return false;

@@ -1,5 +1,7 @@
 package io.minitable.tablet;
 
+import java.util.ArrayList;
+import io.micrometer.core.instrument.Timer;
 import static io.minitable.tablet.Requests.TABLE;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.key;
@@ -131,6 +133,27 @@ class ClientWritesTest {
     private void fillDisk() {
         cluster.leader(0).memory().setFreeBytes(400 << 20);
         cluster.until(() -> cluster.reports.stream().anyMatch(TabletServerReport::getDiskFull));
+    }
+
+    @Test
+    void aStreamOfWritesSharesLongTurnsWhichEndWithIt() {
+        Timer syncs = cluster.leader(0)
+                .process
+                .meters()
+                .get("minitable.replication.log.sync")
+                .timer();
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        long syncsBefore = 0;
+        for (int key = 2; key < 4_002; key++) {
+            syncsBefore = key == 2_002 ? syncs.count() : syncsBefore;
+            results.add(table.write(put(key)));
+            cluster.world.runFor(Duration.ofNanos(500_000));
+        }
+
+        assertThat(outcomes(results)).containsOnly("applied");
+        assertThat(syncs.count() - syncsBefore).isLessThan(1_000 / 8 + 30);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        assertThat(outcomes(List.of(table.write(put(0))))).containsOnly("applied");
     }
 
     @Test

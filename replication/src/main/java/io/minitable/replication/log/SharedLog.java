@@ -42,6 +42,9 @@ public final class SharedLog {
 
     private static final Duration NOTABLY_SLOW = Duration.ofMillis(250);
 
+    /** The peers have as many more sockets to read before they send their entries. */
+    private static final int DELAYS_IN_A_LONG_TURN = 4;
+
     private final Environment environment;
     private final LogLimits limits;
     private final Segments segments;
@@ -55,6 +58,7 @@ public final class SharedLog {
     private Supplier<CompletableFuture<Void>> saveState = Futures::done;
     private List<Batch> unwritten = new ArrayList<>();
     private List<Waiter> waiters = new ArrayList<>();
+    private BooleanSupplier writersTakeLongTurns = () -> false;
     private Runnable onSynced = () -> {};
     private long floor;
     private long reservedFloor;
@@ -87,9 +91,9 @@ public final class SharedLog {
         this.segments = segments;
         this.run = environment.random().nextLong() | 1;
         this.slowUntilNanos = environment.loop().nanoTime();
+        long delayNanos = environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)).toNanos();
         this.pace = Pace.lingering(
-                environment.loop(),
-                environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)));
+                environment.loop(), () -> writersTakeLongTurns.getAsBoolean() ? DELAYS_IN_A_LONG_TURN * delayNanos : delayNanos);
         this.writer = environment.newWorker(name + "-log-write", 1);
         this.reader = environment.newWorker(name + "-log-read", 1);
         noteFreeSpace(segments.freeBytes());
@@ -110,9 +114,10 @@ public final class SharedLog {
                 .register(environment.meters());
     }
 
-    /** As {@link Pace#hurryWhile}. */
-    public void hurryWhile(BooleanSupplier condition) {
-        pace.hurryWhile(condition);
+    /** Takes the conditions under which a sync is not put off at all, and under which it is put off for longer. */
+    public void followWriters(BooleanSupplier areHurried, BooleanSupplier takeLongTurns) {
+        pace.hurryWhile(areHurried);
+        writersTakeLongTurns = takeLongTurns;
     }
 
     public Drops drops() {

@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.rpc.ReadTurns;
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Pace;
 import io.minitable.rpc.cluster.ClusterClock;
@@ -10,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
  * When a node's leaders propose. Busy nodes all do so at the same instants, so that one sync covers a node's own entries
  * and those of its peers. While commits are slow, the interval doubles, which keeps the instants shared and lets an
  * overloaded machine do less for each write.
+ *
+ * <p>A node that takes many writes for which nobody waits gives those <i>long turns</i>, of the longest interval. It reads their
+ * sockets only then, and proposes right after. Urgent writes keep the short turns, on whose instants the long ones fall too.
  */
 final class ProposalTurns {
     private static final int MAX_STRETCH = 4;
@@ -24,9 +29,13 @@ final class ProposalTurns {
     /** Callers that keep a schedule also write right after an answer, whenever they are behind it. */
     private static final int AWAITED_FOR_EACH_OTHER = 3;
 
+    /** With fewer, the loop is mostly idle, and a long turn would cost each write more time than it saves the node CPU. */
+    private static final int LEAST_REQUESTS_A_LONG_TURN = 8;
+
     private final Loop loop;
     private final long shortestNanos;
     private final Pace pace;
+    private final ReadTurns longTurns;
 
     /** Moves a fixed step towards each commit's time, and so finds their median. One pause would drag a mean along. */
     private long commitNanos;
@@ -36,11 +45,14 @@ final class ProposalTurns {
     /** The lead of the awaited requests over the others. */
     private int awaitedLead;
 
-    ProposalTurns(Loop loop, ClusterClock clock, Duration shortestInterval) {
-        this.loop = loop;
+    ProposalTurns(Environment environment, ClusterClock clock, Duration shortestInterval) {
+        this.loop = environment.loop();
         this.shortestNanos = shortestInterval.toNanos();
         this.pace = Pace.aligned(loop, this::intervalNanos, clock);
         pace.hurryWhile(this::isHurried);
+        long longNanos = MAX_STRETCH * shortestNanos;
+        this.longTurns = new ReadTurns(
+                environment, longNanos, LEAST_REQUESTS_A_LONG_TURN, Pace.aligned(loop, () -> longNanos, clock));
     }
 
     /** Whether most callers wait for their answers before they write again. Holding their writes would gather no others. */
@@ -58,7 +70,10 @@ final class ProposalTurns {
     }
 
     /** Overlapping writes are the sign that waiting for more of them pays. */
-    void track(CompletableFuture<?> write, boolean isAwaited) {
+    void track(CompletableFuture<?> write, boolean isAwaited, boolean isUrgent) {
+        if (!isUrgent) {
+            longTurns.noteRequest();
+        }
         awaitedLead = Math.clamp(awaitedLead + (isAwaited ? 1L : -AWAITED_FOR_EACH_OTHER), 0, JUDGED_REQUESTS);
         if (writesInHand++ > 0) {
             pace.markBusy();
@@ -77,5 +92,14 @@ final class ProposalTurns {
 
     void atNextTurn(Runnable propose) {
         pace.atNextTurn(propose);
+    }
+
+    boolean takesLongTurns() {
+        return longTurns.isOn();
+    }
+
+    /** Only while it {@link #takesLongTurns}. */
+    void atNextLongTurn(Runnable propose) {
+        longTurns.afterNextReading(propose);
     }
 }

@@ -1,5 +1,7 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.rpc.Urgency;
 import com.google.protobuf.ByteString;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
@@ -89,7 +91,12 @@ public final class Proposer {
     private int doubtsAtLastEntry;
 
     private @Nullable Runnable onWake;
-    private boolean drainScheduled;
+    private boolean awaitsTurn;
+    private boolean awaitsLongTurn;
+
+    /** Whether an urgent request has come since none was waiting. */
+    private boolean isUrgent;
+
     private boolean holdingWrites;
 
     Proposer(
@@ -125,9 +132,12 @@ public final class Proposer {
         wake();
         RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(request));
         result.thenRun(rows.release());
+        boolean isLarge = request.getSerializedSize() >= LARGE_BYTES;
+        boolean canWait = !isLarge && TabletMethods.urgencyOf(request) == Urgency.NONE;
+        isUrgent = !canWait || (isUrgent && !waiting.isEmpty());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
-        turns.track(result, request.getAwaited());
-        if (request.getSerializedSize() >= LARGE_BYTES) {
+        turns.track(result, request.getAwaited(), !canWait);
+        if (isLarge) {
             rows.loaded().thenRun(() -> loop.execute(this::drain));
         }
         rows.loaded().thenRun(this::drainSoon);
@@ -253,10 +263,20 @@ public final class Proposer {
     }
 
     private void drainSoon() {
-        if (!drainScheduled && !waiting.isEmpty()) {
-            drainScheduled = true;
+        if (waiting.isEmpty()) {
+            return;
+        }
+        if (turns.takesLongTurns() && !awaitsLongTurn) {
+            awaitsLongTurn = true;
+            turns.atNextLongTurn(() -> {
+                awaitsLongTurn = false;
+                drain();
+            });
+        }
+        if ((isUrgent || !awaitsLongTurn) && !awaitsTurn) {
+            awaitsTurn = true;
             turns.atNextTurn(() -> {
-                drainScheduled = false;
+                awaitsTurn = false;
                 drain();
             });
         }

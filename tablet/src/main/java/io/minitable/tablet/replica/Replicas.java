@@ -100,7 +100,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.keeper = keeper;
         this.store = keeper.store();
         this.pace = new TransferPace(environment, keeper);
-        this.turns = new ProposalTurns(environment.loop(), clock, settings.proposalInterval());
+        this.turns = new ProposalTurns(environment, clock, settings.proposalInterval());
         keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
@@ -403,6 +403,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     @Override
     public boolean isHurried() {
         return turns.isHurried();
+    }
+
+    @Override
+    public boolean takesLongTurns() {
+        return turns.takesLongTurns();
     }
 
     @Override
