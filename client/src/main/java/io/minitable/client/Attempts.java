@@ -55,13 +55,22 @@ final class Attempts<R extends MessageLite> {
                 route.tablet().getTabletId(),
                 route.tablet().getKeys(),
                 route.target().getAddress());
-        OpenCall<R> call =
-                open.computeIfAbsent(place, _ -> new OpenCall<>(servers.loop(), servers.at(place.address), patience));
+        Servers.Server server = servers.at(place.address);
+        OpenCall<R> call = open.computeIfAbsent(place, _ -> new OpenCall<>(servers, server, patience));
         CompletableFuture<R> outcome = call.ask(method, request, backoff.remaining(FOREVER));
-        // A call that is given longer may keep its server silent, and is dear to repeat.
-        if (patience.compareTo(PATIENCE) <= 0 && route.tablet().getReplicasCount() > 1) {
-            NodeRef target = route.target();
-            servers.at(place.address).vigil.watch(outcome, () -> isDeposed(route.tablet(), target));
+        long askedNanos = servers.loop().nanoTime();
+        NodeRef target = route.target();
+        Runnable watch = () -> {
+            call.watch(askedNanos, outcome);
+            // A call that is given longer may keep its server silent, and is dear to repeat.
+            if (patience.compareTo(PATIENCE) <= 0 && route.tablet().getReplicasCount() > 1) {
+                server.vigil.watch(askedNanos, outcome, () -> isDeposed(route.tablet(), target));
+            }
+        };
+        if (server.unansweredNanos() < YoungCalls.MAX_AGE.toNanos()) {
+            servers.youngCalls.watchUnlessDoneSoon(outcome, watch);
+        } else {
+            watch.run();
         }
         return outcome.whenComplete((_, _) -> {
             if (call.isAnswered()) {

@@ -61,8 +61,8 @@ public final class MinitableClient implements AutoCloseable {
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
         this.attendance = name.map(given -> new Attendance(environment, controllerAddresses, given, this::hear));
         this.writer = new Writer(environment, options.timeout());
-        this.turns = new SendTurns(environment.loop());
         this.servers = new Servers(environment);
+        this.turns = new SendTurns(environment, servers.congestion);
         this.admission = new Admission(options.maxPendingBytes());
         this.coordinator = new Coordinator(environment, servers, writer, new Lead());
         this.routeFollower = new RouteFollower(environment.loop(), controllers, writer, sessions);

@@ -16,26 +16,31 @@ import java.util.concurrent.CompletableFuture;
 final class OpenCall<R extends MessageLite> {
     private static final int LEAST_WAIT_SHARE = 10;
 
+    /** A call is given at least so many times the delay that all servers have in common. */
+    private static final int COMMON_DELAYS = 8;
+
     private final Loop loop;
+    private final Congestion congestion;
     private final Servers.Server server;
-    private final long patienceNanos;
+    private final long usualPatienceNanos;
     private final CompletableFuture<R> answer = new CompletableFuture<>();
     private int copies;
 
     /** The last copy is lost or stuck if the server answers a call from this time. Each copy is given twice as long. */
     private long overtakenByNanos;
 
-    OpenCall(Loop loop, Servers.Server server, Duration patience) {
-        this.loop = loop;
+    OpenCall(Servers servers, Servers.Server server, Duration patience) {
+        this.loop = servers.loop();
+        this.congestion = servers.congestion;
         this.server = server;
-        this.patienceNanos = patience.toNanos();
+        this.usualPatienceNanos = patience.toNanos();
     }
 
     /**
-     * Sends a copy if one is needed, and waits for the answer to any. Fails with a {@link NoAnswerException}, and stays
-     * open, once there is reason to ask another replica who leads.
+     * Sends a copy if one is needed, and waits for the answer to any. The caller is to {@link #watch} the outcome.
      */
     <Q extends MessageLite> CompletableFuture<R> ask(Method<Q, R> method, Q request, Duration timeLeft) {
+        long patienceNanos = patienceNanos();
         long timeoutNanos = Math.max(patienceNanos, timeLeft.toNanos());
         // With no other call to judge the server by, a copy is that call.
         if (!answer.isDone() && (copies == 0 || isOvertaken() || server.isUnaskedFor(patienceNanos))) {
@@ -43,11 +48,24 @@ final class OpenCall<R extends MessageLite> {
             server.call(method, request, Duration.ofNanos(timeoutNanos))
                     .whenComplete((response, failure) -> Futures.settle(answer, response, failure));
         }
-        CompletableFuture<R> outcome = answer.copy();
+        return answer.copy();
+    }
+
+    /** Fails the outcome with a {@link NoAnswerException}, and stays open, once there is reason to ask another replica who leads. */
+    void watch(long askedNanos, CompletableFuture<R> outcome) {
         // The server's silence counts from any call, or each write in a queue would wait out a stopped server in its
         // turn.
-        watch(outcome, Math.max(patienceNanos - server.unansweredNanos(), patienceNanos / LEAST_WAIT_SHARE));
-        return outcome;
+        long waitedNanos = loop.nanoTime() - askedNanos;
+        long patienceNanos = patienceNanos();
+        checkAfter(
+                Math.max(
+                        patienceNanos - Math.max(waitedNanos, server.unansweredNanos()),
+                        patienceNanos / LEAST_WAIT_SHARE - waitedNanos),
+                outcome);
+    }
+
+    private long patienceNanos() {
+        return congestion.patienceNanos(usualPatienceNanos, COMMON_DELAYS);
     }
 
     boolean isAnswered() {
@@ -58,12 +76,13 @@ final class OpenCall<R extends MessageLite> {
         return server.hasServed(overtakenByNanos);
     }
 
-    private void watch(CompletableFuture<R> outcome, long nanos) {
-        Loop.Timer timer = loop.schedule(Duration.ofNanos(nanos), () -> {
+    private void checkAfter(long nanos, CompletableFuture<R> outcome) {
+        Loop.Timer timer = loop.schedule(Duration.ofNanos(Math.max(0, nanos)), () -> {
+            long patienceNanos = patienceNanos();
             if (isOvertaken() || server.silentNanos() >= patienceNanos) {
                 outcome.completeExceptionally(new NoAnswerException(server.address, "timed out", true));
             } else {
-                watch(outcome, Math.max(patienceNanos - server.silentNanos(), patienceNanos / LEAST_WAIT_SHARE));
+                checkAfter(Math.max(patienceNanos - server.silentNanos(), patienceNanos / LEAST_WAIT_SHARE), outcome);
             }
         });
         outcome.whenComplete((_, _) -> timer.cancel());

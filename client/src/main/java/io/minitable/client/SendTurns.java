@@ -1,5 +1,8 @@
 package io.minitable.client;
 
+import io.minitable.core.Key;
+import io.minitable.rpc.ReadTurns;
+import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Pace;
 import java.time.Duration;
@@ -8,7 +11,10 @@ import java.time.Duration;
  * Gathers a busy client's requests into turns. The transport writes all that one turn has for a server at once, so it is
  * one message on the wire however many tablets it is for, and yet each tablet answers when it is ready. Turns are apart
  * by a third of what a write's round trip takes over 2 ms, so a cluster that is far or slow gets fewer and larger
- * messages. On the loop only.
+ * messages.
+ *
+ * <p>A client with thousands of writes a second takes {@link ReadTurns} instead: its loop wakes once a turn, takes the new work and
+ * the answers, and sends. Under {@link Congestion} requests wait in the {@link ServerLine}. On the loop only, but for {@link #submit}.
  */
 final class SendTurns {
     private static final int TURNS_A_ROUND_TRIP = 3;
@@ -23,25 +29,59 @@ final class SendTurns {
 
     private static final int SMOOTHING_REQUESTS = 64;
 
+    private static final long READ_TURN_NANOS = Duration.ofMillis(2).toNanos();
+    private static final int LEAST_WRITES_A_READ_TURN = 4;
+
     private final Loop loop;
     private final Pace pace;
+    private final ReadTurns readTurns;
+    private final Congestion congestion;
+    private final ServerLine line;
     private long intervalNanos;
     private int requestsInFlight;
 
-    SendTurns(Loop loop) {
-        this.loop = loop;
+    SendTurns(Environment environment, Congestion congestion) {
+        this.loop = environment.loop();
+        this.congestion = congestion;
+        this.line = new ServerLine(loop, congestion);
+        this.readTurns = new ReadTurns(
+                environment, READ_TURN_NANOS, LEAST_WRITES_A_READ_TURN, Pace.spaced(loop, () -> READ_TURN_NANOS));
         this.pace = Pace.spaced(loop, () -> intervalNanos);
     }
 
-    void atNextTurn(Runnable send) {
-        if (requestsInFlight >= BUSY_REQUESTS) {
-            pace.markBusy();
+    /** Gives the loop a task, in order with all others, without waking it if a turn will. Any thread may call. */
+    void submit(Runnable task) {
+        if (!readTurns.isOn()) {
+            loop.execute(task);
+            return;
         }
-        pace.atNextTurn(send);
+        loop.executeLazily(task);
+        if (!readTurns.isOn()) {
+            // The last turn may have come before the task.
+            loop.execute(() -> {});
+        }
+    }
+
+    /** The request is for the tablet that has the key. */
+    void atNextTurn(Routes routes, Key key, Runnable send) {
+        Routes.Route route = congestion.isLimiting() ? routes.find(key) : null;
+        if (route != null) {
+            line.add(route.target().getAddress(), send);
+        } else if (readTurns.isOn()) {
+            readTurns.afterNextReading(send);
+        } else {
+            if (requestsInFlight >= BUSY_REQUESTS) {
+                pace.markBusy();
+            }
+            pace.atNextTurn(send);
+        }
     }
 
     /** Notes that a write request leaves now. Run the result once it has finished. */
-    Runnable timeRequest() {
+    Runnable timeRequest(boolean isAwaited) {
+        if (!isAwaited) {
+            readTurns.noteRequest();
+        }
         long startNanos = loop.nanoTime();
         requestsInFlight++;
         return () -> {

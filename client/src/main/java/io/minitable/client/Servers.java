@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.protocol.WriteResponse;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.NodeRef;
@@ -22,6 +23,12 @@ final class Servers {
     /** Those not called for longest are forgotten, which costs at most a needless copy of a request. */
     private static final int MAX_SERVERS = 10_000;
 
+    /** Calls that are made within this time leave together. */
+    private static final long MESSAGE_NANOS = 500_000;
+
+    final Congestion congestion;
+    final YoungCalls youngCalls;
+
     private final Environment environment;
     private final LinkedHashMap<String, Server> byAddress = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -30,7 +37,7 @@ final class Servers {
 
     final class Server {
         final String address;
-        final Vigil vigil = new Vigil(loop(), this);
+        final Vigil vigil = new Vigil(loop(), this, congestion);
 
         /** What it last asked that writes carry. */
         long ticket;
@@ -44,26 +51,38 @@ final class Servers {
         /** When the latest of the calls that it has answered was sent. */
         private long servedUpToNanos;
 
+        /** The same for its writes. */
+        private long wroteUpToNanos;
+
         private Server(String address) {
             this.address = address;
             lastSentNanos = loop().nanoTime();
             lastHeardNanos = lastSentNanos;
             servedUpToNanos = lastSentNanos;
+            wroteUpToNanos = lastSentNanos - Duration.ofDays(1).toNanos();
         }
 
         <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
                 Method<Q, R> method, Q request, Duration timeout) {
             long sentNanos = loop().nanoTime();
+            boolean beginsMessage = sentNanos - lastSentNanos > MESSAGE_NANOS;
             lastSentNanos = sentNanos;
             if (askedNanos.isEmpty()) {
                 askedNanos = OptionalLong.of(sentNanos);
             }
             CompletableFuture<R> answer = environment.rpc().call(address, method, request, timeout);
-            answer.whenComplete((_, failure) -> {
+            answer.whenComplete((response, failure) -> {
                 if (failure == null || !(MinitableException.from(failure) instanceof NoAnswerException)) {
                     lastHeardNanos = loop().nanoTime();
                     askedNanos = OptionalLong.empty();
                     servedUpToNanos += Math.max(0, sentNanos - servedUpToNanos);
+                    if (beginsMessage) {
+                        congestion.noteAnsweredMessage();
+                    }
+                    if (response instanceof WriteResponse write && write.getCommitTimestampsCount() > 0) {
+                        congestion.noteAnsweredWrite(sentNanos, wroteUpToNanos, lastHeardNanos);
+                        wroteUpToNanos += Math.max(0, sentNanos - wroteUpToNanos);
+                    }
                 }
             });
             return answer;
@@ -90,6 +109,8 @@ final class Servers {
 
     Servers(Environment environment) {
         this.environment = environment;
+        this.congestion = new Congestion(environment.loop());
+        this.youngCalls = new YoungCalls(environment.loop());
     }
 
     Loop loop() {

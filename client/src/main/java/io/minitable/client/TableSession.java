@@ -103,7 +103,7 @@ final class TableSession {
                     return results;
                 }
             }
-            results.add(track(write, giver, writes.size() == 1, admitted));
+            results.add(track(write, giver, admitted));
         }
         enqueue(admitted);
         return results;
@@ -115,26 +115,25 @@ final class TableSession {
                 return Optional.empty();
             }
             List<PendingWrite> admitted = new ArrayList<>(1);
-            CompletableFuture<WriteResult> result = track(write, giver, true, admitted);
+            CompletableFuture<WriteResult> result = track(write, giver, admitted);
             enqueue(admitted);
             return Optional.of(result);
         });
     }
 
     private CompletableFuture<WriteResult> track(
-            Write write, Giver giver, boolean isLone, List<PendingWrite> admitted) {
+            Write write, Giver giver, List<PendingWrite> admitted) {
+        long nowNanos = environment.loop().nanoTime();
         PendingWrite pending =
-                new PendingWrite(write, giver.deadline(), environment.loop().nanoTime() + timeout.toNanos(), null);
+                new PendingWrite(write, giver.deadline(), nowNanos + timeout.toNanos(), null);
+        Caller caller = giver.caller().get();
+        // A list is waited for as a whole.
+        pending.isAwaited = caller.givesPromptly(nowNanos) || (!admitted.isEmpty() && admitted.getFirst().isAwaited);
         admitted.add(pending);
-        Caller caller = isLone ? giver.caller().get() : null;
-        pending.isAwaited =
-                caller != null && caller.givesPromptly(environment.loop().nanoTime());
         // The caller gets a future of its own, so that cancelling it cannot free the room of a write still on its way.
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         pending.result.whenComplete((answer, failure) -> {
-            if (caller != null) {
-                caller.noteAnswer(environment.loop().nanoTime());
-            }
+            caller.noteAnswer(environment.loop().nanoTime());
             admission.release(write);
             Futures.settle(result, answer, failure == null ? null : new CompletionException(failure));
         });
@@ -157,7 +156,7 @@ final class TableSession {
     }
 
     private void enqueue(List<PendingWrite> writes) {
-        environment.loop().execute(() -> writes.forEach(queues::add));
+        turns.submit(() -> writes.forEach(queues::add));
     }
 
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(TabletCall<Q, R> call) {
@@ -166,10 +165,8 @@ final class TableSession {
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> start(TabletCall<Q, R> call) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        environment
-                .loop()
-                .execute(() ->
-                        turns.atNextTurn(() -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
+        turns.submit(() ->
+                        turns.atNextTurn(routes, call.key(), () -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
         return result;
     }
 

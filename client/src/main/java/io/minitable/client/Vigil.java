@@ -21,7 +21,11 @@ final class Vigil {
     private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
     private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(20);
 
+    /** A silence says nothing about one server unless it is so many times the delay that all have in common. */
+    private static final int COMMON_DELAYS = 3;
+
     private final Loop loop;
+    private final Congestion congestion;
     private final Servers.Server server;
     private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
     private boolean watching;
@@ -29,14 +33,15 @@ final class Vigil {
     private record Waiter(
             long sinceNanos, CompletableFuture<?> outcome, Supplier<CompletableFuture<Boolean>> isDeposed) {}
 
-    Vigil(Loop loop, Servers.Server server) {
+    Vigil(Loop loop, Servers.Server server, Congestion congestion) {
         this.loop = loop;
+        this.congestion = congestion;
         this.server = server;
     }
 
     /** Fails the outcome with a {@link NoAnswerException} if the server falls silent, and is found to have been deposed. */
-    void watch(CompletableFuture<?> outcome, Supplier<CompletableFuture<Boolean>> isDeposed) {
-        Waiter waiter = new Waiter(loop.nanoTime(), outcome, isDeposed);
+    void watch(long sinceNanos, CompletableFuture<?> outcome, Supplier<CompletableFuture<Boolean>> isDeposed) {
+        Waiter waiter = new Waiter(sinceNanos, outcome, isDeposed);
         waiters.add(waiter);
         outcome.whenComplete((_, _) -> waiters.remove(waiter));
         if (!watching) {
@@ -49,9 +54,9 @@ final class Vigil {
         if (!watching) {
             return;
         }
-        long leftNanos = SILENCE_NANOS - silentNanos();
+        long leftNanos = congestion.patienceNanos(SILENCE_NANOS, COMMON_DELAYS) - silentNanos();
         if (leftNanos > 0) {
-            loop.schedule(Duration.ofNanos(leftNanos), this::check);
+            loop.schedule(Duration.ofNanos(Math.min(leftNanos, SILENCE_NANOS)), this::check);
             return;
         }
         // They take turns, since one tablet may be unable to elect.

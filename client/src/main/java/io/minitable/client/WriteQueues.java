@@ -164,7 +164,7 @@ final class WriteQueues {
         private void sendSoon() {
             if (!hasTurn && !waiting.isEmpty() && (maySend() || routes.tabletAround(keys) == null)) {
                 hasTurn = true;
-                turns.atNextTurn(this::takeTurn);
+                turns.atNextTurn(routes, keys.start(), this::takeTurn);
             }
         }
 
@@ -219,7 +219,7 @@ final class WriteQueues {
 
         private void send(List<PendingWrite> batch, Order order) {
             RequestWindow.Request request = window.open(batch, order);
-            Runnable stopTimer = turns.timeRequest();
+            Runnable stopTimer = turns.timeRequest(batch.getFirst().isAwaited);
             new WriteDelivery(servers, routes, writer, request, this::sendSoon, () -> {
                         stopTimer.run();
                         window.finish(request);

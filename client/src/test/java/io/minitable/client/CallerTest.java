@@ -15,4 +15,13 @@ class CallerTest {
         caller.noteAnswer(1_200);
         assertThat(caller.givesPromptly(1_300)).as("after a pause").isFalse();
     }
+
+    @Test
+    void aCallerWithOtherWritesInFlightIsNotWaiting() {
+        var caller = new Caller();
+        var _ = caller.givesPromptly(1_000);
+        var _ = caller.givesPromptly(1_010);
+        caller.noteAnswer(1_100);
+        assertThat(caller.givesPromptly(1_110)).isFalse();
+    }
 }
