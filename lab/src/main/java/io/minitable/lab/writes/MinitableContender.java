@@ -1,5 +1,6 @@
 package io.minitable.lab.writes;
 
+import io.minitable.node.local.LocalNode;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
@@ -83,6 +84,10 @@ final class MinitableContender implements Sampler {
     /** Those of the sessions, in the order in which they were opened. */
     List<Table> tables() {
         return tables;
+    }
+
+    LocalNode firstTabletServer() {
+        return cluster.nodes(RoleName.TABLET).getFirst();
     }
 
     static Write encode(Table table, Edit edit) {

@@ -1,5 +1,8 @@
 package io.minitable.lab.writes;
 
+import io.minitable.node.local.LocalNode;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import io.minitable.node.local.Layout;
 import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.workload.crawl.Crawl;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Option;
 final class ServerCost implements Callable<Integer> {
     private static final int TABLETS_A_SERVER = 20;
     private static final int WAITING_CLIENTS = 32;
+    private static final Duration STOP = Duration.ofSeconds(4);
 
     /** No divisor of a tick, so the probes fall on all parts of one. */
     private static final Duration BETWEEN_PROBES = Duration.ofMillis(17);
@@ -51,6 +55,9 @@ final class ServerCost implements Callable<Integer> {
 
     @Option(names = "--tablets", description = "By default, 20 for each server.")
     private int tablets;
+
+    @Option(names = "--fault", description = "End by stopping a server for a while, and not with clients that wait.")
+    private boolean endsWithFault;
 
     @Option(names = "--set", description = "A setting for all nodes.")
     private Map<String, String> settings = new HashMap<>();
@@ -87,10 +94,16 @@ final class ServerCost implements Callable<Integer> {
                 for (int window = 0; window < options.windows; window++) {
                     IO.println("steady: " + load.measure(options.window(), tabletServers));
                 }
-                IO.println("answer age: " + OpenLoad.describe(probeAges(cluster)));
+                var _ = probeAges(cluster, options.window().dividedBy(2));
+                IO.println("answer age: " + probeAges(cluster, options.window()));
+                if (endsWithFault) {
+                    measureFirstFault(cluster, load, tabletServers);
+                }
             }
-            measureWaiting(writers, 1, tabletServers);
-            measureWaiting(writers, WriteTrial.BATCH, tabletServers);
+            if (!endsWithFault) {
+                measureWaiting(writers, 1, tabletServers);
+                measureWaiting(writers, WriteTrial.BATCH, tabletServers);
+            }
             return WriteCosts.verdict(cluster.fingerprint().equals(writers.expected()) && cluster.sampleIsExact());
         }
     }
@@ -119,26 +132,38 @@ final class ServerCost implements Callable<Integer> {
         }
     }
 
-    /** The first half only warms the query up. */
-    private Histogram probeAges(MinitableContender cluster) throws SQLException, InterruptedException {
+    private static String probeAges(MinitableContender cluster, Duration time) throws SQLException, InterruptedException {
         Histogram micros = new Histogram(2);
         try (Connection connection = cluster.connect();
                 Statement sql = connection.createStatement()) {
             Sql.execute(connection, "SET minitable.on_stale = 'mark'");
-            for (int half = 0; half < 2; half++) {
-                micros.reset();
-                long endNanos = System.nanoTime() + options.window().toNanos() / 2;
-                while (System.nanoTime() < endNanos) {
-                    try (ResultSet answer = sql.executeQuery(
-                            "SELECT minitable_age_ms(), count(*) FROM docs TABLESAMPLE BERNOULLI (1)")) {
-                        answer.next();
-                        micros.recordValue(answer.getLong(1) * 1_000);
-                    }
-                    Thread.sleep(BETWEEN_PROBES);
+            long endNanos = System.nanoTime() + time.toNanos();
+            while (System.nanoTime() < endNanos) {
+                try (ResultSet answer =
+                        sql.executeQuery("SELECT minitable_age_ms(), count(*) FROM docs TABLESAMPLE BERNOULLI (1)")) {
+                    answer.next();
+                    micros.recordValue(answer.getLong(1) * 1_000);
                 }
+                Thread.sleep(BETWEEN_PROBES);
             }
         }
-        return micros;
+        return OpenLoad.describe(micros);
+    }
+
+    /** The first fault takes branches that no compiled code has seen. */
+    private void measureFirstFault(MinitableContender cluster, OpenLoad load, List<ProcessHandle> tabletServers)
+            throws IOException, InterruptedException, ExecutionException {
+        var ages = new FutureTask<>(() -> probeAges(cluster, STOP.plus(options.window())));
+        Thread.ofPlatform().daemon().start(ages);
+        LocalNode victim = cluster.firstTabletServer();
+        victim.signal("STOP");
+        try {
+            IO.println("one is stopped: " + load.measure(STOP, tabletServers));
+        } finally {
+            victim.signal("CONT");
+        }
+        IO.println("it goes on: " + load.measure(options.window(), tabletServers));
+        IO.println("answer age meanwhile: " + ages.get());
     }
 
     private void measureWaiting(Writers writers, int batch, List<ProcessHandle> tabletServers)
