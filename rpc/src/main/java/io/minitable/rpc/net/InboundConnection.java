@@ -1,5 +1,7 @@
 package io.minitable.rpc.net;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.ChannelPipeline;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -31,6 +33,10 @@ final class InboundConnection extends Connection {
     private final Map<Integer, Service<?, ?>> services;
     private final ThreadLoop ioLoop;
     private final Claim unsent;
+
+    /** Until it first has much to send. Watching for a stall costs something at each read and write. */
+    private @Nullable ChannelPipeline unwatched;
+
     private long unsentBytes;
     private long spokeNanos;
 
@@ -47,7 +53,7 @@ final class InboundConnection extends Connection {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        context.pipeline().addFirst(new IdleStateHandler(true, 0, STALL_SECONDS, 0, TimeUnit.SECONDS));
+        unwatched = context.pipeline();
     }
 
     /** The replies that a stopped caller never takes would leave no room for those of others. */
@@ -62,6 +68,10 @@ final class InboundConnection extends Connection {
     void countUnsent(long bytes) {
         unsentBytes += bytes;
         unsent.resize(unsentBytes);
+        if (unsentBytes > HARMLESS_BYTES && unwatched != null) {
+            unwatched.addFirst(new IdleStateHandler(true, 0, STALL_SECONDS, 0, TimeUnit.SECONDS));
+            unwatched = null;
+        }
     }
 
     @Override
