@@ -8,7 +8,7 @@ import java.time.Duration;
  * second, and how many a second get through. A <i>message</i> is all that leaves for one server at one time.
  *
  * <p>One slow server delays only its own answers. So time is cut into <i>periods</i>, each of which ends once several servers have
- * answered writes that were sent in it. If even the quickest of those answers was late, the queue is shared. The limit then falls a
+ * answered writes that were sent in it. If even the quickest of those answers was late, in two periods running, the queue is shared. The limit then falls a
  * little below the rate at which messages were answered, and it rises again with each period that finds no queue. On the loop only.
  */
 final class Congestion {
@@ -28,11 +28,16 @@ final class Congestion {
     private static final double LEAST_MESSAGES_A_SECOND = 2_000;
 
     private static final double FALL = 0.85;
-    private static final double RISE = 1.05;
+
+    /** Times the periods since the last queue, so the limit is probed gently, and one that is no longer needed soon ends. */
+    private static final double RISE = 0.01;
+
+    private static final int MAX_COUNTED_PERIODS = 50;
 
     private final Loop loop;
     private double messagesASecond = Double.POSITIVE_INFINITY;
     private long commonDelayNanos;
+    private int calmPeriods = MAX_COUNTED_PERIODS;
 
     private long baseNanos = Long.MAX_VALUE;
     private long nextBaseNanos = Long.MAX_VALUE;
@@ -96,14 +101,16 @@ final class Congestion {
         rememberBase(nowNanos);
         double answeredASecond = answeredMessages * 1e9 / (nowNanos - periodSinceNanos);
         if (quickestNanos - baseNanos > Math.max(LEAST_QUEUE_NANOS, baseNanos)) {
-            if (messagesASecond == LEAST_MESSAGES_A_SECOND) {
-                // Sending less has not helped, so this is how long writes take now.
-                baseNanos = quickestNanos;
-                nextBaseNanos = quickestNanos;
+            // A pause of this process or of the network makes one period late, and leaves it few answers.
+            if (calmPeriods == 0) {
+                lowerLimit(answeredASecond);
             }
-            messagesASecond = Math.max(LEAST_MESSAGES_A_SECOND, FALL * Math.min(messagesASecond, answeredASecond));
+            calmPeriods = 0;
         } else {
-            messagesASecond = messagesASecond > 2 * answeredASecond ? Double.POSITIVE_INFINITY : RISE * messagesASecond;
+            calmPeriods = Math.min(calmPeriods + 1, MAX_COUNTED_PERIODS);
+            messagesASecond = calmPeriods > 1 && messagesASecond > 2 * answeredASecond
+                    ? Double.POSITIVE_INFINITY
+                    : (1 + RISE * calmPeriods) * messagesASecond;
         }
         commonDelayNanos =
                 Math.min(MAX_COMMON_DELAY_NANOS, Math.max(quickestNanos + longestHoldNanos, commonDelayNanos * 7 / 8));
@@ -112,6 +119,15 @@ final class Congestion {
         longestHoldNanos = 0;
         answeringServers = 0;
         answeredMessages = 0;
+    }
+
+    private void lowerLimit(double answeredASecond) {
+        if (messagesASecond == LEAST_MESSAGES_A_SECOND) {
+            // Sending less has not helped, so this is how long writes take now.
+            baseNanos = quickestNanos;
+            nextBaseNanos = quickestNanos;
+        }
+        messagesASecond = Math.max(LEAST_MESSAGES_A_SECOND, FALL * Math.min(messagesASecond, answeredASecond));
     }
 
     private void rememberBase(long nowNanos) {

@@ -103,8 +103,12 @@ class CongestionTest {
 
     /** Gives the milliseconds of the slowest write that ended meanwhile, but for those to server 0. */
     private long writeFor(int seconds) {
+        return writeFor(Duration.ofSeconds(seconds));
+    }
+
+    private long writeFor(Duration time) {
         slowestNanos = 0;
-        for (int millisecond = 0; millisecond < 1_000 * seconds; millisecond++) {
+        for (int millisecond = 0; millisecond < time.toMillis(); millisecond++) {
             for (int write = 0; write < WRITES_A_MILLISECOND; write++) {
                 int server = world.random().nextInt(SERVERS);
                 long givenNanos = world.nowNanos();
@@ -120,7 +124,7 @@ class CongestionTest {
     @Test
     void writesShareMessagesWhileTheLinkIsFullAndLeaveItsQueueShort() {
         nanosAMessage = MILLISECOND / 3;
-        writeFor(2);
+        writeFor(4);
         questions = 0;
         repeats = 0;
 
@@ -131,6 +135,14 @@ class CongestionTest {
 
         nanosAMessage = 0;
         writeFor(3);
+        assertThat(writeFor(1)).isLessThan(15);
+    }
+
+    @Test
+    void aPauseOfTheLinkLeavesNoLimitBehind() {
+        linkBusyUntilNanos = world.nowNanos() + 200 * MILLISECOND;
+        var _ = writeFor(Duration.ofMillis(210));
+
         assertThat(writeFor(1)).isLessThan(15);
     }
 
