@@ -1,5 +1,6 @@
 package io.minitable.tablet;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import io.micrometer.core.instrument.Timer;
 import static io.minitable.tablet.Requests.TABLE;
@@ -143,10 +144,17 @@ class ClientWritesTest {
                 .get("minitable.replication.log.sync")
                 .timer();
         List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        List<Table> writers = IntStream.range(0, 20)
+                .mapToObj(i -> MinitableClient.on(
+                                cluster.world.start("writer-" + i, Settings.defaults()),
+                                List.of(directory.self().getAddress()),
+                                ClientOptions.DEFAULTS)
+                        .table(new Catalog.Table(TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
+                .toList();
         long syncsBefore = 0;
         for (int key = 2; key < 4_002; key++) {
             syncsBefore = key == 2_002 ? syncs.count() : syncsBefore;
-            results.add(table.write(put(key)));
+            results.add(writers.get(key % writers.size()).write(put(key)));
             cluster.world.runFor(Duration.ofNanos(500_000));
         }
 
