@@ -25,9 +25,9 @@ public interface StateStore<R> {
         return false;
     }
 
-    /** Whether it proposes seldom and at the same instants as its peers, so that a sync should wait for their entries. */
-    default boolean takesLongTurns() {
-        return false;
+    /** For how long from now a sync should be held, since this node and its peers are all about to append. */
+    default long syncHoldNanos() {
+        return 0;
     }
 
     /** Whether its machines have long applied nothing, or cannot be read. Its replicas then lead only if no other can. */

@@ -53,8 +53,8 @@ public final class Pace {
     }
 
     /** A busy turn comes a fixed time after its first task. */
-    public static Pace lingering(Loop loop, LongSupplier timeNanos) {
-        return new Pace(loop, timeNanos, _ -> timeNanos.getAsLong());
+    public static Pace lingering(Loop loop, Duration time) {
+        return new Pace(loop, time::toNanos, _ -> time.toNanos());
     }
 
     /** Notes that work has arrived while other work was under way. */

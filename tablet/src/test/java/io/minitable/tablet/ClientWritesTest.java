@@ -159,7 +159,7 @@ class ClientWritesTest {
         }
 
         assertThat(outcomes(results)).containsOnly("applied");
-        assertThat(syncs.count() - syncsBefore).isLessThan(1_000 / 8 + 30);
+        assertThat(syncs.count() - syncsBefore).isLessThan(1_000 / 8 + 20);
         cluster.world.runFor(Duration.ofSeconds(1));
         assertThat(outcomes(List.of(table.write(put(0))))).containsOnly("applied");
     }

@@ -112,7 +112,7 @@ public final class Host<R> implements ReplicationHost<R> {
         this.logs = recovery.logs();
         this.flusher = new Flusher<>(environment, store, replicas.values());
         recovery.shared().beforeHalting(flusher::flush);
-        recovery.shared().followWriters(store::isHurried, store::takesLongTurns);
+        recovery.shared().followWriters(store::isHurried, store::syncHoldNanos);
         this.peers = new Peers(
                 surroundings,
                 new Arbiters(surroundings, logs.values(), this::rewind),

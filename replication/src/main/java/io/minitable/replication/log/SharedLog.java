@@ -1,5 +1,6 @@
 package io.minitable.replication.log;
 
+import java.util.function.LongSupplier;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.minitable.protocol.Empty;
@@ -42,9 +43,6 @@ public final class SharedLog {
 
     private static final Duration NOTABLY_SLOW = Duration.ofMillis(250);
 
-    /** The peers have as many more sockets to read before they send their entries. */
-    private static final int DELAYS_IN_A_LONG_TURN = 4;
-
     private final Environment environment;
     private final LogLimits limits;
     private final Segments segments;
@@ -58,7 +56,7 @@ public final class SharedLog {
     private Supplier<CompletableFuture<Void>> saveState = Futures::done;
     private List<Batch> unwritten = new ArrayList<>();
     private List<Waiter> waiters = new ArrayList<>();
-    private BooleanSupplier writersTakeLongTurns = () -> false;
+    private LongSupplier holdNanos = () -> 0;
     private Runnable onSynced = () -> {};
     private long floor;
     private long reservedFloor;
@@ -72,6 +70,7 @@ public final class SharedLog {
     private boolean bookmarked;
     private int recordsInSegment;
     private boolean writing;
+    private boolean isHolding;
     private boolean retrying;
     private boolean closed;
     private long unsyncedBytes;
@@ -91,9 +90,9 @@ public final class SharedLog {
         this.segments = segments;
         this.run = environment.random().nextLong() | 1;
         this.slowUntilNanos = environment.loop().nanoTime();
-        long delayNanos = environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)).toNanos();
         this.pace = Pace.lingering(
-                environment.loop(), () -> writersTakeLongTurns.getAsBoolean() ? DELAYS_IN_A_LONG_TURN * delayNanos : delayNanos);
+                environment.loop(),
+                environment.settings().orZero().duration("replication.sync_delay", Duration.ofNanos(300_000)));
         this.writer = environment.newWorker(name + "-log-write", 1);
         this.reader = environment.newWorker(name + "-log-read", 1);
         noteFreeSpace(segments.freeBytes());
@@ -114,10 +113,19 @@ public final class SharedLog {
                 .register(environment.meters());
     }
 
-    /** Takes the conditions under which a sync is not put off at all, and under which it is put off for longer. */
-    public void followWriters(BooleanSupplier areHurried, BooleanSupplier takeLongTurns) {
+    /** Takes the {@link Pace#hurryWhile condition} for putting no sync off, and the time for which one is to be held from now. */
+    public void followWriters(BooleanSupplier areHurried, LongSupplier holdNanos) {
         pace.hurryWhile(areHurried);
-        writersTakeLongTurns = takeLongTurns;
+        this.holdNanos = holdNanos;
+    }
+
+    /** Runs the task at once, unless a sync is being held. Then it runs after that, and what it sends goes with the acknowledgements. */
+    public void afterHeldSync(Runnable task) {
+        if (isHolding) {
+            whenSynced(nextPosition - 1, task);
+        } else {
+            task.run();
+        }
     }
 
     public Drops drops() {
@@ -345,7 +353,7 @@ public final class SharedLog {
         if (!writing) {
             writing = true;
             writingSinceNanos = environment.loop().nanoTime();
-            pace.atNextTurn(this::write);
+            writeSoon();
         } else if (record.hasEntry()) {
             pace.markBusy();
         }
@@ -409,7 +417,18 @@ public final class SharedLog {
         return cachedBytes > limits.cacheBytes();
     }
 
+    private void writeSoon() {
+        long nanos = holdNanos.getAsLong();
+        isHolding = nanos > 0;
+        if (isHolding) {
+            environment.loop().schedule(Duration.ofNanos(nanos), this::write);
+        } else {
+            pace.atNextTurn(this::write);
+        }
+    }
+
     private void write() {
+        isHolding = false;
         if (closed) {
             return;
         }
@@ -440,7 +459,7 @@ public final class SharedLog {
                     unsyncedBytes -= bytes;
                     writing = !unwritten.isEmpty();
                     if (writing) {
-                        pace.atNextTurn(this::write);
+                        writeSoon();
                     }
                     syncedFloor = endFloor;
                     wakeWaiters();

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import java.util.concurrent.TimeUnit;
 import io.minitable.rpc.ReadTurns;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
@@ -33,7 +34,9 @@ final class ProposalTurns {
     private static final int LEAST_REQUESTS_A_LONG_TURN = 8;
 
     private final Loop loop;
+    private final ClusterClock clock;
     private final long shortestNanos;
+    private final long longNanos;
     private final Pace pace;
     private final ReadTurns longTurns;
 
@@ -50,7 +53,8 @@ final class ProposalTurns {
         this.shortestNanos = shortestInterval.toNanos();
         this.pace = Pace.aligned(loop, this::intervalNanos, clock);
         pace.hurryWhile(this::isHurried);
-        long longNanos = MAX_STRETCH * shortestNanos;
+        this.clock = clock;
+        this.longNanos = MAX_STRETCH * shortestNanos;
         this.longTurns = new ReadTurns(
                 environment, longNanos, LEAST_REQUESTS_A_LONG_TURN, Pace.aligned(loop, () -> longNanos, clock));
     }
@@ -96,6 +100,18 @@ final class ProposalTurns {
 
     boolean takesLongTurns() {
         return longTurns.isOn();
+    }
+
+    /**
+     * The entries of a long turn are synced together, three eighths into it. By then every node has read its sockets and sent its own.
+     * Those of a node whose clock is ahead may come an eighth before the turn.
+     */
+    long syncHoldNanos() {
+        if (!takesLongTurns()) {
+            return 0;
+        }
+        long nowNanos = TimeUnit.MICROSECONDS.toNanos(clock.lowerBoundMicros());
+        return Math.max(0, longNanos / 2 - (nowNanos + longNanos / 8) % longNanos);
     }
 
     /** Only while it {@link #takesLongTurns}. */

@@ -406,8 +406,8 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     }
 
     @Override
-    public boolean takesLongTurns() {
-        return turns.takesLongTurns();
+    public long syncHoldNanos() {
+        return turns.syncHoldNanos();
     }
 
     @Override
