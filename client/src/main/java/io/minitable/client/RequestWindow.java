@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import org.jspecify.annotations.Nullable;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Mutation;
@@ -13,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -215,9 +215,8 @@ final class RequestWindow {
 
     void finish(Request request) {
         request.finished = true;
-        Optional<Request> unfinished =
-                requests.stream().filter(each -> !each.finished).findFirst();
-        long leavingBelow = unfinished.map(each -> each.sequence).orElse(Long.MAX_VALUE);
+        Request unfinished = firstUnfinished();
+        long leavingBelow = unfinished == null ? Long.MAX_VALUE : unfinished.sequence;
         if (lastParked >= leavingBelow) {
             leavingBelow = Math.min(leavingBelow, firstParked);
         } else {
@@ -233,6 +232,17 @@ final class RequestWindow {
             }
             Futures.complete(first.gone);
         }
-        unfinished.ifPresent(first -> Futures.complete(first.oldest));
+        if (unfinished != null) {
+            Futures.complete(unfinished.oldest);
+        }
+    }
+
+    private @Nullable Request firstUnfinished() {
+        for (Request request : requests) {
+            if (!request.finished) {
+                return request;
+            }
+        }
+        return null;
     }
 }

@@ -53,6 +53,9 @@ final class Routes {
     /** The routes from this key on may have changed unheard. Null if none may. */
     private @Nullable Key firstDoubted;
 
+    /** Counts the changes to {@link #routes}. */
+    private long version;
+
     private long lastLocateNanos;
     private boolean tableIsGone;
 
@@ -103,6 +106,28 @@ final class Routes {
         }
     }
 
+    /** Spares whoever keeps coming back to one key the search for it, for as long as no route changes. */
+    final class Bookmark {
+        private final Key key;
+        private KeyRangeMap.@Nullable Part<Route> part;
+        private long partVersion;
+
+        Bookmark(Key key) {
+            this.key = key;
+        }
+
+        /** Gives the key's route, and makes the next searches for that tablet's keys quick. */
+        @Nullable
+        Route open() {
+            if (part == null || partVersion != version) {
+                part = partAt(key);
+                partVersion = version;
+            }
+            recent = part;
+            return usable(part);
+        }
+    }
+
     Routes(long tableId, Loop loop, ControllerChannel controllers) {
         this.tableId = tableId;
         this.loop = loop;
@@ -138,7 +163,10 @@ final class Routes {
 
     @Nullable
     Route find(Key key) {
-        KeyRangeMap.Part<Route> part = partAt(key);
+        return usable(partAt(key));
+    }
+
+    private @Nullable Route usable(KeyRangeMap.@Nullable Part<Route> part) {
         return part == null || isAbandoned(part.value().tablet) ? null : part.value();
     }
 
@@ -292,16 +320,21 @@ final class Routes {
         }
     }
 
+    private void put(KeyRange keys, Route route) {
+        routes.put(keys, route);
+        recent = null;
+        version++;
+    }
+
     /** A replica's word on who leads is fresher than the controllers', so only that overrules what we have. */
     private void learn(List<TabletRoute> tablets, Source source) {
-        recent = null;
         for (TabletRoute tablet : tablets) {
             if (tablet.getTableId() != tableId || tablet.getReplicasCount() == 0 || isAbandoned(tablet)) {
                 continue;
             }
             Route route = new Route(tablet);
             if (source != Source.NEWS) {
-                routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
+                routes.gaps(route.keys).forEach(gap -> put(gap, route));
             }
             if (source == Source.PAGE) {
                 continue;
@@ -311,7 +344,7 @@ final class Routes {
                 if (known.getEpoch() < tablet.getEpoch()
                         || isAbandoned(known)
                         || (source == Source.CONTROLLERS && part.value().givesWayTo(tablet))) {
-                    routes.put(part.range(), route);
+                    put(part.range(), route);
                 } else if (source == Source.REPLICA && known.getTabletId() == tablet.getTabletId()) {
                     part.value().prefer(tablet.getLeaderId());
                 }

@@ -1,6 +1,7 @@
 package io.minitable.client;
 
-import io.minitable.core.Key;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import io.minitable.rpc.ReadTurns;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
@@ -62,9 +63,9 @@ final class SendTurns {
         }
     }
 
-    /** The request is for the tablet that has the key. */
-    void atNextTurn(Routes routes, Key key, Runnable send) {
-        Routes.Route route = congestion.isLimiting() ? routes.find(key) : null;
+    /** Where the request will go is looked up only under a limit. */
+    void atNextTurn(Supplier<Routes.@Nullable Route> destination, Runnable send) {
+        Routes.Route route = congestion.isLimiting() ? destination.get() : null;
         if (route != null) {
             line.add(route.target().getAddress(), send);
         } else if (readTurns.isOn()) {

@@ -210,7 +210,7 @@ public final class Table {
     }
 
     public CompletableFuture<WriteResult> write(Write write) {
-        return writeAll(List.of(write)).getFirst();
+        return session.write(List.of(checked(write)), giver).getFirst();
     }
 
     /** As {@link #write}, but where that would block for room, this gives nothing and writes nothing. */

@@ -166,7 +166,7 @@ final class TableSession {
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> start(TabletCall<Q, R> call) {
         CompletableFuture<R> result = new CompletableFuture<>();
         turns.submit(() ->
-                        turns.atNextTurn(routes, call.key(), () -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
+                        turns.atNextTurn(() -> routes.find(call.key()), () -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
         return result;
     }
 

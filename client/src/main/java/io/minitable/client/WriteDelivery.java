@@ -311,7 +311,13 @@ final class WriteDelivery {
     private void succeed(Part part, WriteResponse response) {
         window.time().noteServed();
         List<Long> results = response.getCommitTimestampsList();
-        results.stream().filter(result -> result > 0).forEach(writer::saw);
+        long latest = 0;
+        for (long result : results) {
+            latest = Math.max(latest, result);
+        }
+        if (latest > 0) {
+            writer.saw(latest);
+        }
         if (results.contains(LOCKED)) {
             window.park(IntStream.range(0, results.size())
                     .filter(i -> results.get(i) == LOCKED)

@@ -2,7 +2,6 @@ package io.minitable.client;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteRequest.Order;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -33,7 +31,7 @@ final class WriteQueues {
     private final SendTurns turns;
     private final KeyLines lines = new KeyLines();
     private final ParkedWrites parked;
-    private final KeyRangeMap<RangeQueue> queues = new KeyRangeMap<>();
+    private final RangeIndex<RangeQueue> queues;
 
     WriteQueues(Servers servers, Routes routes, Writer writer, SendTurns turns) {
         this.servers = servers;
@@ -41,7 +39,7 @@ final class WriteQueues {
         this.writer = writer;
         this.turns = turns;
         this.parked = new ParkedWrites(servers.loop(), writer.timeout(), this::enqueue);
-        queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL));
+        this.queues = new RangeIndex<>(new RangeQueue(KeyRange.ALL));
     }
 
     void add(PendingWrite write) {
@@ -75,7 +73,7 @@ final class WriteQueues {
     }
 
     private RangeQueue queueOf(Key key) {
-        return Objects.requireNonNull(queues.get(key));
+        return queues.get(key);
     }
 
     /** Whether a request that has so many writes takes no more. */
@@ -117,15 +115,16 @@ final class WriteQueues {
     /** Has a request that goes past the queues rule out late copies of the writes to these keys that were given up. */
     void nameGivenUp(KeyRange keys, WriteRequest.Builder request) {
         var givenUp = new GivenUpRequests(writer);
-        for (KeyRangeMap.Part<RangeQueue> range : queues.overlapping(keys)) {
-            range.value().windows().forEach(window -> givenUp.addAll(window.givenUp()));
+        for (RangeQueue range : queues.overlapping(keys)) {
+            range.windows().forEach(window -> givenUp.addAll(window.givenUp()));
         }
         givenUp.addTo(request);
     }
 
     private final class RangeQueue {
         private final KeyRange keys;
-        private final Deque<PendingWrite> waiting = new ArrayDeque<>();
+        private final Routes.Bookmark bookmark;
+        private final Deque<PendingWrite> waiting = new ArrayDeque<>(2);
         private final RequestWindow window = new RequestWindow(writer, new QueueTime(servers.loop(), writer), parked);
 
         /** Windows that had these keys before, and whose writes to them are not settled. Nothing may pass those. */
@@ -135,6 +134,7 @@ final class WriteQueues {
 
         RangeQueue(KeyRange keys) {
             this.keys = keys;
+            this.bookmark = routes.new Bookmark(keys.start());
         }
 
         void add(PendingWrite write) {
@@ -164,7 +164,7 @@ final class WriteQueues {
         private void sendSoon() {
             if (!hasTurn && !waiting.isEmpty() && (maySend() || routes.tabletAround(keys) == null)) {
                 hasTurn = true;
-                turns.atNextTurn(routes, keys.start(), this::takeTurn);
+                turns.atNextTurn(bookmark::open, this::takeTurn);
             }
         }
 
@@ -176,6 +176,7 @@ final class WriteQueues {
             if (waiting.isEmpty()) {
                 return;
             }
+            var _ = bookmark.open();
             KeyRange tablet = routes.tabletAround(keys);
             if (tablet == null) {
                 replace(List.of(this), routes.pieces(keys));
@@ -239,7 +240,7 @@ final class WriteQueues {
         }
 
         private List<PendingWrite> takeBatch() {
-            List<PendingWrite> batch = new ArrayList<>();
+            List<PendingWrite> batch = new ArrayList<>(Math.min(waiting.size(), MAX_REQUEST_WRITES));
             int bytes = 0;
             while (!waiting.isEmpty() && !isFull(batch.size(), bytes)) {
                 PendingWrite next = waiting.remove();
@@ -255,8 +256,7 @@ final class WriteQueues {
 
     /** Gives a tablet one queue in place of several, if those have no other keys and nothing in flight. */
     private boolean join(KeyRange tablet) {
-        List<RangeQueue> parts =
-                queues.overlapping(tablet).stream().map(KeyRangeMap.Part::value).toList();
+        List<RangeQueue> parts = queues.overlapping(tablet);
         boolean canJoin = parts.stream().allMatch(part -> tablet.encloses(part.keys) && part.window.isEmpty());
         if (canJoin) {
             replace(parts, List.of(tablet));
