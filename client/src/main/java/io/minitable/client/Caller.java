@@ -15,7 +15,8 @@ public final class Caller {
 
     /** Notes a write, and says whether it came after the answers to all earlier ones, by less than half the time that the last took. */
     boolean givesPromptly(long nowNanos) {
-        boolean isPrompt = unanswered.getAndIncrement() == 0 && 2 * (nowNanos - answeredNanos) < answeredNanos - givenNanos;
+        boolean isPrompt =
+                unanswered.getAndIncrement() == 0 && 2 * (nowNanos - answeredNanos) < answeredNanos - givenNanos;
         givenNanos = nowNanos;
         return isPrompt;
     }

@@ -1,6 +1,5 @@
 package io.minitable.client;
 
-import org.jspecify.annotations.Nullable;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Mutation;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that one range of keys may yet apply. They may arrive in any order, and tablets may split, merge or be

@@ -1,12 +1,12 @@
 package io.minitable.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import io.minitable.rpc.ReadTurns;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Pace;
+import io.minitable.rpc.ReadTurns;
 import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a busy client's requests into turns. The transport writes all that one turn has for a server at once, so it is

@@ -1,10 +1,10 @@
 package io.minitable.client;
 
-import io.minitable.protocol.WriteResponse;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Method;

@@ -121,11 +121,9 @@ final class TableSession {
         });
     }
 
-    private CompletableFuture<WriteResult> track(
-            Write write, Giver giver, List<PendingWrite> admitted) {
+    private CompletableFuture<WriteResult> track(Write write, Giver giver, List<PendingWrite> admitted) {
         long nowNanos = environment.loop().nanoTime();
-        PendingWrite pending =
-                new PendingWrite(write, giver.deadline(), nowNanos + timeout.toNanos(), null);
+        PendingWrite pending = new PendingWrite(write, giver.deadline(), nowNanos + timeout.toNanos(), null);
         Caller caller = giver.caller().get();
         // A list is waited for as a whole.
         pending.isAwaited = caller.givesPromptly(nowNanos) || (!admitted.isEmpty() && admitted.getFirst().isAwaited);
@@ -165,8 +163,9 @@ final class TableSession {
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> start(TabletCall<Q, R> call) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        turns.submit(() ->
-                        turns.atNextTurn(() -> routes.find(call.key()), () -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
+        turns.submit(() -> turns.atNextTurn(
+                () -> routes.find(call.key()),
+                () -> call.attempt(routes, new Attempts<>(servers, routes, timeout), result)));
         return result;
     }
 

@@ -54,7 +54,8 @@ class CongestionTest {
     void serve() {
         LocateResponse.Builder routes = LocateResponse.newBuilder();
         for (int i = 0; i < SERVERS; i++) {
-            KeyRange keys = new KeyRange(i == 0 ? Key.EMPTY : keyOf(i, 0), i + 1 < SERVERS ? keyOf(i + 1, 0) : Key.EMPTY);
+            KeyRange keys =
+                    new KeyRange(i == 0 ? Key.EMPTY : keyOf(i, 0), i + 1 < SERVERS ? keyOf(i + 1, 0) : Key.EMPTY);
             routes.addRoutes(TabletRoute.newBuilder()
                     .setTableId(1)
                     .setTabletId(i + 1L)
@@ -113,8 +114,8 @@ class CongestionTest {
                 int server = world.random().nextInt(SERVERS);
                 long givenNanos = world.nowNanos();
                 table.erase(keyOf(server, world.random().nextInt(1_000)))
-                        .thenRun(() -> slowestNanos =
-                                Math.max(slowestNanos, server == 0 ? 0 : world.nowNanos() - givenNanos));
+                        .thenRun(() ->
+                                slowestNanos = Math.max(slowestNanos, server == 0 ? 0 : world.nowNanos() - givenNanos));
             }
             world.runFor(Duration.ofMillis(1));
         }

@@ -1,10 +1,10 @@
 package io.minitable.rpc;
 
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.util.function.Function;
 
 /**
  * One kind of call between nodes.

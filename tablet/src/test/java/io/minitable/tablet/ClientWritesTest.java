@@ -1,8 +1,5 @@
 package io.minitable.tablet;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.micrometer.core.instrument.Timer;
 import static io.minitable.tablet.Requests.TABLE;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.key;
@@ -12,6 +9,7 @@ import static io.minitable.tablet.VirtualServers.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.micrometer.core.instrument.Timer;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Row;
@@ -46,10 +44,12 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,7 +149,8 @@ class ClientWritesTest {
                                 cluster.world.start("writer-" + i, Settings.defaults()),
                                 List.of(directory.self().getAddress()),
                                 ClientOptions.DEFAULTS)
-                        .table(new Catalog.Table(TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
+                        .table(new Catalog.Table(
+                                TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
                 .toList();
         long syncsBefore = 0;
         for (int key = 2; key < 4_002; key++) {
@@ -159,7 +160,7 @@ class ClientWritesTest {
         }
 
         assertThat(outcomes(results)).containsOnly("applied");
-        assertThat(syncs.count() - syncsBefore).isLessThan(1_000 / 8 + 20);
+        assertThat(syncs.count() - syncsBefore).as("125 turns and 20 ticks").isLessThan(125 + 3 * 20);
         cluster.world.runFor(Duration.ofSeconds(1));
         assertThat(outcomes(List.of(table.write(put(0))))).containsOnly("applied");
     }

@@ -1,6 +1,5 @@
 package io.minitable.lab.writes;
 
-import io.minitable.node.local.LocalNode;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
@@ -8,6 +7,7 @@ import io.minitable.core.Key;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
+import io.minitable.node.local.LocalNode;
 import io.minitable.rpc.Futures;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.run.Target;

@@ -1,9 +1,7 @@
 package io.minitable.lab.writes;
 
-import io.minitable.node.local.LocalNode;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import io.minitable.node.local.Layout;
+import io.minitable.node.local.LocalNode;
 import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.servers.Sql;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -132,7 +132,8 @@ final class ServerCost implements Callable<Integer> {
         }
     }
 
-    private static String probeAges(MinitableContender cluster, Duration time) throws SQLException, InterruptedException {
+    private static String probeAges(MinitableContender cluster, Duration time)
+            throws SQLException, InterruptedException {
         Histogram micros = new Histogram(2);
         try (Connection connection = cluster.connect();
                 Statement sql = connection.createStatement()) {

@@ -1,6 +1,5 @@
 package io.minitable.rpc.methods;
 
-import io.minitable.rpc.Urgency;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.Empty;
@@ -18,6 +17,7 @@ import io.minitable.protocol.VersionRequest;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.Urgency;
 import java.time.Duration;
 
 /** What clients ask of a tablet's leader. */
@@ -26,8 +26,10 @@ public final class TabletMethods {
                     "tablet.write", WriteRequest.parser(), WriteResponse.parser())
             .forClients()
             .withUrgency(TabletMethods::urgencyOf);
-    public static final Method<GetRequest, GetResponse> GET =
-            Method.live("tablet.get", GetRequest.parser(), GetResponse.parser()).forClients().withUrgency(_ -> Urgency.SOME);
+    public static final Method<GetRequest, GetResponse> GET = Method.live(
+                    "tablet.get", GetRequest.parser(), GetResponse.parser())
+            .forClients()
+            .withUrgency(_ -> Urgency.SOME);
     public static final Method<VersionRequest, TabletVersion> VERSION = Method.live(
                     "tablet.version", VersionRequest.parser(), TabletVersion.parser())
             .forClients();

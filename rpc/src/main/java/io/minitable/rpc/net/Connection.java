@@ -1,10 +1,10 @@
 package io.minitable.rpc.net;
 
-import io.minitable.rpc.Urgency;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Build;
 import io.minitable.protocol.BuildDescription;
 import io.minitable.protocol.Empty;
+import io.minitable.rpc.Urgency;
 import io.minitable.rpc.cluster.Versions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -171,7 +171,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public final void channelActive(ChannelHandlerContext context) {
         channel = context.channel();
-        socket = channel.eventLoop() instanceof IoThread thread ? thread.sockets().memberOf(channel) : null;
+        socket = channel.eventLoop() instanceof IoThread thread
+                ? thread.sockets().memberOf(channel)
+                : null;
         if (closed) {
             context.close();
         } else {

@@ -1,6 +1,5 @@
 package io.minitable.rpc.net;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.Empty;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of a connection. It gives up on a peer that stays silent, because after a partition TCP's own

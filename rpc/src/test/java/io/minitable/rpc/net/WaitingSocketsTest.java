@@ -71,10 +71,14 @@ class WaitingSocketsTest {
     }
 
     private void takeTurnsUntil(CompletableFuture<KeySpan> answer) {
-        await().atMost(PATIENCE).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).until(() -> {
-            CompletableFuture.runAsync(server.rpc()::readWaitingSockets, server.loop()).join();
-            return answer.isDone();
-        });
+        await().atMost(PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> {
+                    CompletableFuture.runAsync(server.rpc()::readWaitingSockets, server.loop())
+                            .join();
+                    return answer.isDone();
+                });
         assertThat(answer).isCompleted();
     }
 

@@ -1,13 +1,13 @@
 package io.minitable.tablet.replica;
 
-import java.util.concurrent.TimeUnit;
-import io.minitable.rpc.ReadTurns;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Pace;
+import io.minitable.rpc.ReadTurns;
 import io.minitable.rpc.cluster.ClusterClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * When a node's leaders propose. Busy nodes all do so at the same instants, so that one sync covers a node's own entries

@@ -1,7 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.rpc.methods.TabletMethods;
-import io.minitable.rpc.Urgency;
 import com.google.protobuf.ByteString;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
@@ -15,6 +13,8 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.Urgency;
+import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
