@@ -79,7 +79,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
                 .floatInputsOf(aggregate.arguments().getFirst()).stream()
                         .filter(column -> scaling.inquiry()
                                 .tail(column)
-                                .map(tail -> tail.hasInfinite(column.position()))
+                                .map(ColumnTail.Summary::hasInfinite)
                                 .orElse(true))
                         .toList();
     }

@@ -7,53 +7,97 @@ import io.minitable.rpc.TailRows;
 import io.minitable.sql.generated.GeneratedColumns;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few thousand rows of the source, drawn by the size of one column, so that its outliers are among them.
- *
- * @param omitted the positions of the columns that some row lacks, as they were too long
- * @param typicalSize the median of the column's finite absolute values in these rows
+ * A few thousand rows of the source, drawn by the size of one column, so that its outliers are among them. It never changes, and a gateway
+ * hands out the same object for as long as the rows are the same, so what is computed from it can be kept by its identity.
  */
-public record ColumnTail(List<Row> rows, Set<Integer> omitted, double typicalSize) {
+public final class ColumnTail {
+    private static final int SIZES_AN_OCTAVE = 8;
+
+    private final List<Row> rows;
+    private final Summary summary;
+    private final Object identity = new Object();
+
+    /**
+     * All that a plan may depend on. It stays the same through nearly all changes to the rows.
+     *
+     * @param omitted the positions of the columns that some row lacks, as they were too long
+     * @param typicalSize the median of the column's finite absolute values in these rows, rounded up by at most 9%
+     * @param hasInfinite NaN counts as infinite
+     */
+    public record Summary(Set<Integer> omitted, double typicalSize, boolean hasNegative, boolean hasInfinite) {}
+
     /**
      * One row.
      *
      * @param values of the table's columns, then the commit timestamp, and last the {@link #weight}
      */
-    record Row(Key key, List<@Nullable Object> values, double weight) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Row(Key key, @Nullable Object[] values, double weight) {}
 
-    public static ColumnTail of(TableSchema schema, List<TailRow> kept) {
+    private ColumnTail(List<Row> rows, Summary summary) {
+        this.rows = rows;
+        this.summary = summary;
+    }
+
+    /** The tail of the column at this position. */
+    public static ColumnTail of(TableSchema schema, int position, List<TailRow> kept) {
         List<Row> rows = new ArrayList<>();
         Set<Integer> omitted = new HashSet<>();
+        boolean hasNegative = false;
+        boolean hasInfinite = false;
         for (TailRow row : kept) {
             Key key = Key.from(row.getKey());
             double weight = 1 / TailRows.chance(row);
             List<@Nullable Object> values = new ArrayList<>(GeneratedColumns.decode(schema, key, row.getValue()));
             values.add(row.getCommitTimestamp());
             values.add(weight);
-            rows.add(new Row(key, values, weight));
+            rows.add(new Row(key, values.toArray(), weight));
             omitted.addAll(row.getOmittedList());
+            if (values.get(position) instanceof Number value) {
+                hasNegative |= value.doubleValue() < 0;
+                hasInfinite |= !Double.isFinite(value.doubleValue());
+            }
         }
-        double[] sizes = kept.stream()
+        return new ColumnTail(rows, new Summary(omitted, typicalSizeOf(kept), hasNegative, hasInfinite));
+    }
+
+    private static double typicalSizeOf(List<TailRow> rows) {
+        double[] sizes = rows.stream()
                 .mapToDouble(TailRow::getSize)
                 .filter(Double::isFinite)
                 .sorted()
                 .toArray();
-        return new ColumnTail(rows, omitted, sizes.length == 0 ? 0 : sizes[sizes.length / 2]);
+        double median = sizes.length == 0 ? 0 : sizes[sizes.length / 2];
+        double steps = Math.ceil(SIZES_AN_OCTAVE * Math.log(median) / Math.log(2));
+        return Math.min(Double.MAX_VALUE, Math.pow(2, steps / SIZES_AN_OCTAVE));
     }
 
-    /** NaN counts as one. */
-    boolean hasInfinite(int position) {
-        return rows.stream()
-                .anyMatch(row ->
-                        row.values.get(position) instanceof Number value && !Double.isFinite(value.doubleValue()));
+    public Summary summary() {
+        return summary;
     }
 
-    boolean hasNegative(int position) {
-        return rows.stream()
-                .anyMatch(row -> row.values.get(position) instanceof Number value && value.doubleValue() < 0);
+    /** Stands for this object, without keeping its rows alive. */
+    public Object identity() {
+        return identity;
+    }
+
+    public int size() {
+        return rows.size();
+    }
+
+    /** The rows of a {@link TailScan}, which must not be written to. A row that is in several tails has the least of its weights. */
+    public static List<@Nullable Object[]> union(List<ColumnTail> tails) {
+        Map<Key, Row> rows = new LinkedHashMap<>();
+        for (ColumnTail tail : tails) {
+            tail.rows.forEach(row -> rows.merge(row.key, row, (one, other) -> one.weight <= other.weight ? one : other));
+        }
+        return rows.values().stream().<@Nullable Object[]>map(Row::values).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.estimate;
 
+import io.minitable.sql.compute.PackedDoubles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -203,9 +204,9 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         var ofRows = new GrowthReader(groups.input(), inquiry);
         GrowthReader reader =
                 ofRows.read(value).columns().isEmpty() ? GrowthReader.ofLoneRows(groups.input(), inquiry) : ofRows;
-        List<ColumnTail> tails = inquiry.findings().tailsOf(reader.read(value).columns());
+        Set<StoredColumn> columns = reader.read(value).columns();
         Scan sample = reader.followed().orElseThrow();
-        TailScan tail = TailScan.of(sample, tails, variables);
+        TailScan tail = TailScan.of(sample, columns, inquiry.findings(), variables);
         return follow(
                 groups.input(),
                 sample,
@@ -274,7 +275,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return new Binding(
                 wanted.variable(),
                 Aggregates.call(
-                        "array_agg", Scalars.and(filter), LIST, marker.name().equals(VALUES) ? number : weight));
+                        PackedDoubles.AGGREGATE, Scalars.and(filter), LIST, marker.name().equals(VALUES) ? number : weight));
     }
 
     private static List<List<Variable>> twinSets(List<List<Variable>> sets, Map<Variable, Variable> twins) {

@@ -128,7 +128,7 @@ final class GrowthReader {
         Set<StoredColumn> columns = scan.equals(followed) ? Set.of(column) : Set.of();
         Growth growth = inquiry.tail(column)
                 .map(tail -> new Growth(
-                        tail.hasNegative(position) ? Reach.KNOWN : Reach.NONE,
+                        tail.hasNegative() ? Reach.KNOWN : Reach.NONE,
                         Reach.KNOWN,
                         tail.typicalSize(),
                         columns))

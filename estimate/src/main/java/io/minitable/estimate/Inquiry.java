@@ -89,7 +89,7 @@ public final class Inquiry {
         return isSampled.test(scan);
     }
 
-    Optional<ColumnTail> tail(StoredColumn column) {
+    Optional<ColumnTail.Summary> tail(StoredColumn column) {
         columns.add(column);
         return Optional.ofNullable(findings.tails().get(column));
     }
@@ -103,7 +103,7 @@ public final class Inquiry {
     }
 
     /** Whether this rewriting only learns the questions. If it asks for limits, its result is never run. */
-    boolean awaitsFindings() {
+    public boolean awaitsFindings() {
         return findings.isAwaited();
     }
 

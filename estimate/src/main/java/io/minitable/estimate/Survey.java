@@ -72,7 +72,7 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
 
     /** The value and the weight of each row of the tails. Empty if the value is made of cells that they omit. */
     public Optional<Relation> overTails(Findings findings, Variables variables) {
-        TailScan rows = TailScan.of(scan, findings.tailsOf(tails), variables);
+        TailScan rows = TailScan.of(scan, tails, findings, variables);
         Binding number = variables.bind("value", Numbers.stored(value, SqlType.DOUBLE));
         return Optional.<Relation>of(new Project(rows.scan(), List.of(number, variables.bind("weight", rows.weight()))))
                 .filter(_ -> rows.columns().containsAll(Trees.variables(value)));

@@ -1,5 +1,7 @@
 package io.minitable.estimate;
 
+import org.jspecify.annotations.Nullable;
+import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.estimate.statistics.GroupTail;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.rewrite.Numbers;
@@ -46,10 +48,7 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
             "tail extreme",
             true,
             call -> call.fill("list_max(list_transform({0}, lambda r: if(isnan(r), 'inf'::DOUBLE, {1} * r)))"),
-            _ -> row -> row.list(0).stream()
-                    .map(value -> signed(row.real(1), (Double) value))
-                    .max(Double::compare)
-                    .orElse(null));
+            _ -> row -> largestOf(PackedDoubles.valuesOf(row.list(0)), row.real(1)));
 
     /** Those of a {@link GroupTail}. */
     List<Scalar> components() {
@@ -104,17 +103,34 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
                 name,
                 false,
                 call -> call.fill("coalesce(list_sum(list_transform(list_zip({0}, {1}), lambda r: " + sql + ")), 0)"),
-                _ -> row -> {
-                    double sum = 0;
-                    int count = row.isNull(0) || row.isNull(1) || row.isNull(3)
-                            ? 0
-                            : Math.min(row.list(0).size(), row.list(1).size());
-                    for (int i = 0; i < count; i++) {
-                        double excess = Math.max(
-                                signed(row.real(2), (Double) row.list(0).get(i)) - row.real(3), 0);
-                        sum += term.applyAsDouble((Double) row.list(1).get(i), excess);
-                    }
-                    return sum;
-                });
+                _ -> row -> row.isNull(0) || row.isNull(1) || row.isNull(3)
+                        ? 0.0
+                        : total(
+                                PackedDoubles.valuesOf(row.list(0)),
+                                PackedDoubles.valuesOf(row.list(1)),
+                                row.real(2),
+                                row.real(3),
+                                term));
+    }
+
+    /** Every term is zero for a value that does not exceed the edge, as most do not. */
+    private static double total(
+            double[] values, double[] weights, double sign, double edge, DoubleBinaryOperator term) {
+        double sum = 0;
+        for (int i = 0; i < Math.min(values.length, weights.length); i++) {
+            double excess = signed(sign, values[i]) - edge;
+            if (!(excess <= 0)) {
+                sum += term.applyAsDouble(weights[i], excess);
+            }
+        }
+        return sum;
+    }
+
+    private static @Nullable Double largestOf(double[] values, double sign) {
+        double largest = Double.NEGATIVE_INFINITY;
+        for (double value : values) {
+            largest = Math.max(largest, signed(sign, value));
+        }
+        return values.length == 0 ? null : largest;
     }
 }

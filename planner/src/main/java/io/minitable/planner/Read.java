@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import io.minitable.sql.tree.Scalar;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.sql.fragment.Fragment;
@@ -25,8 +26,15 @@ public sealed interface Read {
         }
     }
 
-    /** The rows of a virtual table, cut down to the columns at these positions. */
-    record Virtual(String name, Table.Virtual table, List<Integer> positions) implements Read {}
+    /**
+     * The rows of a virtual table, cut down to the columns at these positions.
+     *
+     * @param filter only a column's tail has one
+     */
+    record Virtual(String name, Table.Virtual table, List<Integer> positions, @Nullable Filter filter) implements Read {
+        /** @param columns all those of the table, as the condition names them */
+        public record Filter(List<Scalar.Variable> columns, Scalar condition) {}
+    }
 
     /**
      * Whole rows through the Java client, in key order, cut down to the columns at these positions.

@@ -91,10 +91,10 @@ final class Reads {
                 && (keysOf(pipeline).ranges().size() <= MAX_KEY_SCAN_RANGES || hasFewRows(pipeline));
     }
 
-    Relation virtual(Scan scan, Table.Virtual table, Set<Variable> needed) {
+    Relation virtual(Scan scan, Table.Virtual table, @Nullable Scalar condition, Set<Variable> needed) {
         List<Integer> positions = positions(scan, needed);
         return add(
-                new Read.Virtual(nextName(), table, positions),
+                new Read.Virtual(nextName(), table, positions, condition == null ? null : new Read.Virtual.Filter(scan.columns(), condition)),
                 positions.stream().map(scan.columns()::get).toList());
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import io.minitable.estimate.TailScan;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.estimate.Probe;
@@ -58,6 +59,13 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder, boolean isSet) {
         return split(query, Set.copyOf(query.columns()));
     }
 
+    private static boolean isFilterOfTail(Scan scan, Scalar condition) {
+        return scan.table() instanceof Table.Virtual table
+                && table.rows() instanceof TailScan.Source
+                && Trees.isMovable(condition)
+                && scan.columns().containsAll(Trees.variables(condition));
+    }
+
     private Relation split(Relation relation, Set<Variable> needed) {
         Optional<Pipeline> whole = Pipeline.of(relation);
         if (whole.isPresent()) {
@@ -69,7 +77,10 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder, boolean isSet) {
             return asSet(false).split(relation, needed);
         }
         Optional<Relation> pushed = switch (relation) {
-            case Scan scan -> Optional.of(reads.virtual(scan, (Table.Virtual) scan.table(), needed));
+            case Scan scan -> Optional.of(reads.virtual(scan, (Table.Virtual) scan.table(), null, needed));
+            case Filter(Scan scan, Scalar condition)
+            when isFilterOfTail(scan, condition) ->
+                Optional.of(reads.virtual(scan, (Table.Virtual) scan.table(), condition, needed));
             case Aggregation aggregation ->
                 Pipeline.withSteps(aggregation.input()).flatMap(input -> aggregation(aggregation, input, needed));
             case Limit limit ->

@@ -1,5 +1,6 @@
 package io.minitable.duckdb.emit;
 
+import io.minitable.sql.compute.PackedDoubles;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.SqlState;
@@ -93,7 +94,8 @@ final class ScalarPrinter {
     private String aggregate(Aggregate aggregate, String over) {
         List<Scalar> arguments = new ArrayList<>(aggregate.arguments());
         String order = orderBy(aggregate.order()) + ")";
-        if (Builtins.kindOf(aggregate.name()).orElseThrow() == FunctionKind.ORDERED_SET) {
+        String name = aggregate.name().equals(PackedDoubles.AGGREGATE) ? "array_agg" : aggregate.name();
+        if (Builtins.kindOf(name).orElseThrow() == FunctionKind.ORDERED_SET) {
             SortKey key = aggregate.order().getFirst();
             arguments.add(key.value());
             order = ") WITHIN GROUP (ORDER BY "
@@ -102,7 +104,7 @@ final class ScalarPrinter {
         Scalar filter = aggregate.filter();
         String clauses = order + (filter == null ? "" : " FILTER (WHERE " + print(filter) + ")") + over;
         return Builtins.foldedSql(
-                new Invocation(aggregate.name(), arguments, aggregate.type(), this::print),
+                new Invocation(name, arguments, aggregate.type(), this::print),
                 aggregate.distinct(),
                 clauses);
     }

@@ -1,5 +1,7 @@
 package io.minitable.estimate.statistics;
 
+import java.util.stream.IntStream;
+import java.util.stream.DoubleStream;
 import static java.util.Comparator.comparingDouble;
 
 import java.util.List;
@@ -101,6 +103,23 @@ public record Histogram(List<Bin> bins, double certainFrom) {
     /** The upper tail of the negated values. */
     public TableTail lowerTail() {
         return new Histogram(bins.stream().map(Bin::mirrored).toList(), certainFrom).upperTail();
+    }
+
+    /** Whether no number that a bound takes from it differs from the other's by more than this fraction. */
+    public boolean endsAs(Histogram other, double fraction) {
+        double[] mine = numbersOfEnds();
+        double[] theirs = other.numbersOfEnds();
+        return mine.length == theirs.length
+                && IntStream.range(0, mine.length)
+                        .allMatch(i -> mine[i] == theirs[i]
+                                || Math.abs(mine[i] - theirs[i])
+                                        <= fraction * Math.min(Math.abs(mine[i]), Math.abs(theirs[i])));
+    }
+
+    private double[] numbersOfEnds() {
+        return Stream.of(DoubleStream.of(certainFrom), upperTail().numbers(), lowerTail().numbers())
+                .flatMapToDouble(numbers -> numbers)
+                .toArray();
     }
 
     private double ceiling() {

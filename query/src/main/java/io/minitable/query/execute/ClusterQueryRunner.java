@@ -161,10 +161,11 @@ public final class ClusterQueryRunner implements QueryRunner {
                     services.cluster().catalog());
         }
         WatermarkReading reading = new WatermarkChoice(services.watermarks(), rates, context).current();
+        Surveyor surveyor = Surveyor.of(reading, services.plans().memoryFor(context));
         return Explanation.of(
                 query,
-                Surveyor.of(reading).reads(query).values(),
-                Surveyor.of(reading).valueReads(query).values(),
+                surveyor.reads(query).values(),
+                surveyor.valueReads(query).values(),
                 query.joinedPlan(0).orElseGet(() -> new JoinedPlan(query.plan(0L))),
                 reading.catalog());
     }

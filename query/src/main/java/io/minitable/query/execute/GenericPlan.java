@@ -36,7 +36,9 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
                     || !literals.putInto(generic.digits().relation())
                             .equals(example.digits().relation())) {
                 return Optional.empty();
-            } else if (!generic.estimates().inquiry().limitedColumns().isEmpty()) {
+            } else if (generic.estimates().inquiry().awaitsFindings()
+                    && !generic.estimates().inquiry().limitedColumns().isEmpty()) {
+                // It only asks for the limits, and is never run.
                 return Optional.of(new GenericPlan(generic, null, false));
             }
             // The watermarks differ, so that a plan which has its watermark in it is not kept.
@@ -79,6 +81,7 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
                 generic.columns(),
                 withFindings,
                 new Use(this, literals),
-                generic.forPlans());
+                generic.forPlans(),
+                generic.virtualRows());
     }
 }

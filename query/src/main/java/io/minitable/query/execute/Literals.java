@@ -28,9 +28,12 @@ record Literals(List<Constant> values) {
     }
 
     private Read putInto(Read generic) {
-        return generic instanceof Read.Partial partial
-                ? partial.with(partial.fragment().map(scalar -> Trees.replace(scalar, this::valueOf)))
-                : generic;
+        return switch (generic) {
+            case Read.Partial partial -> partial.with(partial.fragment().map(scalar -> Trees.replace(scalar, this::valueOf)));
+            case Read.Virtual(String name, var table, var positions, Read.Virtual.Filter(var columns, Scalar condition)) ->
+                new Read.Virtual(name, table, positions, new Read.Virtual.Filter(columns, Trees.replace(condition, this::valueOf)));
+            default -> generic;
+        };
     }
 
     private Scalar valueOf(Scalar part) {

@@ -33,8 +33,11 @@ final class Panel {
     /** Until when, on the owner's ticker, samples of rows are taken to refuse the query. */
     private final Map<ReadSettings, Long> refusedOnRowsUntil = newRecentMap();
 
-    /** By the hash of the key. Empty for a key that has come only once, so that a query that never repeats leaves no tree behind. */
-    private final Map<Integer, Optional<KeptPlan>> plans = newRecentMap();
+    /** By {@link Preparer.Key#slot}. */
+    private final Map<Integer, PlanSlot> plans = newRecentMap();
+
+    /** @param lastPlanned only the hash of its key, so that a query that never repeats leaves no tree behind */
+    private record PlanSlot(int lastPlanned, @Nullable KeptPlan kept) {}
 
     /** @param plan empty if the query has to be planned anew each time */
     record KeptPlan(Preparer.Key key, Optional<GenericPlan> plan) {}
@@ -101,37 +104,44 @@ final class Panel {
     /** Null unless one was kept under an equal key. */
     @Nullable
     KeptPlan planFor(Preparer.Key wanted) {
-        Optional<KeptPlan> known;
-        synchronized (this) {
-            known = plans.getOrDefault(wanted.hashCode(), Optional.empty());
-        }
-        return known.filter(kept -> kept.key.equals(wanted)).orElse(null);
+        PlanSlot slot = slotOf(wanted);
+        return slot != null && slot.kept != null && slot.kept.key.equals(wanted) ? slot.kept : null;
     }
 
-    /** Notes that the query was planned. Says whether its plan is worth keeping, which is from the second time on, since most never repeat. */
-    boolean notePlanned(Preparer.Key planned) {
+    private @Nullable PlanSlot slotOf(Preparer.Key planKey) {
+        int slot = planKey.slot();
         synchronized (this) {
-            if (plans.containsKey(planned.hashCode())) {
-                return planned.bytes() <= owner.maxPlanBytes();
-            }
+            return plans.get(slot);
         }
-        var _ = getOrAdd(plans, planned.hashCode(), Optional::empty);
+    }
+
+    /**
+     * Notes that the query was planned. Says whether its plan is worth keeping, which is if the last one had the same key: most queries never
+     * repeat, and some findings, such as the limits of a time, are new every time.
+     */
+    boolean notePlanned(Preparer.Key planned) {
+        PlanSlot slot = slotOf(planned);
+        int hash = planned.hashCode();
+        if (slot != null && slot.lastPlanned == hash) {
+            return planned.bytes() <= owner.maxPlanBytes();
+        }
+        put(plans, planned.slot(), new PlanSlot(hash, slot == null ? null : slot.kept));
         return false;
     }
 
     void keep(KeptPlan kept) {
-        put(plans, kept.key.hashCode(), Optional.of(kept));
+        put(plans, kept.key.slot(), new PlanSlot(kept.key.hashCode(), kept));
     }
 
     synchronized long keptPlans() {
-        return plans.values().stream().filter(Optional::isPresent).count();
+        return plans.values().stream().filter(slot -> slot.kept != null).count();
     }
 
     synchronized long bytes() {
         long bytes = EMPTY_BYTES
                 + (long) BYTES_A_VARIANT * (costs.size() + rates.size() + refusedOnRowsUntil.size() + plans.size());
-        for (Optional<KeptPlan> kept : plans.values()) {
-            bytes += kept.map(plan -> plan.key.bytes()).orElse(0L);
+        for (PlanSlot slot : plans.values()) {
+            bytes += slot.kept == null ? 0 : slot.kept.key.bytes();
         }
         return bytes;
     }

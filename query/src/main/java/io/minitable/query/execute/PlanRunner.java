@@ -1,5 +1,7 @@
 package io.minitable.query.execute;
 
+import io.minitable.estimate.SourceExtremes;
+import com.google.common.base.Ticker;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Sample;
@@ -41,10 +43,7 @@ final class PlanRunner {
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
 
-    /** What surveys have found of the tables as they are now, for all panels. */
-    private final Set<Surveyor.ValueRead> withManyValues = Surveyor.newMemory();
-
-    private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
+    private final SurveyMemory ofPresent = new SurveyMemory(Ticker.systemTicker());
 
     record Answered(Answer answer, Freshness freshness) {}
 
@@ -60,14 +59,21 @@ final class PlanRunner {
     }
 
     /** The query with the bounds that the source's tails and its own surveys give. */
-    PreparedQuery survey(PreparedQuery query, Findings ofSource, SampleView view, QueryContext context) {
-        return Surveyor.of(view.reading())
-                .remembering(context.fixedWatermark().isEmpty() ? withManyValues : new HashSet<>())
+    PreparedQuery survey(PreparedQuery query, SourceExtremes ofSource, SampleView view, QueryContext context) {
+        return Surveyor.of(view.reading(), memoryFor(context))
                 .inform(
                         query,
                         ofSource,
                         survey -> samples.fetch(survey, view, context.cancellation()),
-                        plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
+                        (plan, rows) -> engines.start(context.cancellation(), local -> Surveyor.runOver(plan, local, rows)));
+    }
+
+    /** A query of the past learns nothing of the present. One whose rows are saved must not depend on earlier queries. */
+    SurveyMemory memoryFor(QueryContext context) {
+        ReadSettings.Auto auto = context.settings().auto();
+        return context.fixedWatermark().isEmpty() && (auto == null || !auto.isSaved())
+                ? ofPresent
+                : new SurveyMemory(Ticker.systemTicker());
     }
 
     /** Gives the execution all that the query reads at the view's watermark. Returns the final query over those reads. */
@@ -100,7 +106,7 @@ final class PlanRunner {
                 query,
                 () -> Surveyor.ofKeys(
                         query,
-                        context.fixedWatermark().isEmpty() ? surveyedKeys : new HashMap<>(),
+                        memoryFor(context).keys(),
                         (table, rate) -> view.reading().approximateRows(table.id(), rate),
                         read -> fetchSample(read, view, context.cancellation())),
                 context.cancellation());
@@ -150,15 +156,15 @@ final class PlanRunner {
                     plan,
                     query,
                     reading,
-                    read -> fetch(read, view, reading, context),
+                    read -> fetch(read, query, view, reading, context),
                     context.cancellation());
             reading.requireAsAtWatermark();
         }
     }
 
-    private Feed fetch(Read read, @Nullable SampleView view, SourceReader.Reading reading, QueryContext context) {
+    private Feed fetch(Read read, PreparedQuery query, @Nullable SampleView view, SourceReader.Reading reading, QueryContext context) {
         return switch (read) {
-            case Read.Virtual virtual -> Feed.of(virtual);
+            case Read.Virtual virtual -> query.virtualRows().apply(virtual);
             case Read.Rows rows -> reading.fetch(rows);
             case Read.Partial partial when partial.rate() == null -> reading.fetch(partial);
             case Read.Partial partial -> fetchSample(partial, requireNonNull(view), context.cancellation());

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.query.fetch.Feed;
 import static java.util.stream.Collectors.toSet;
 
 import io.minitable.core.MinitableException;
@@ -53,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  * @param withFindings prepares it again, once what its bounds ask is answered
  * @param reused if it is not null, the trees have parameters in the places of their {@link Literals}
  * @param forPlans is only ever copied, so that each attempt has an equal plan, and finds the sides and the final step of the last
+ * @param virtualRows gives the rows of a virtual table, and knows the query's tails once it is surveyed
  */
 record PreparedQuery(
         Estimates estimates,
@@ -62,7 +64,8 @@ record PreparedQuery(
         List<Variable> columns,
         Function<Findings, PreparedQuery> withFindings,
         GenericPlan.@Nullable Use reused,
-        Variables forPlans) {
+        Variables forPlans,
+        Function<Read.Virtual, Feed> virtualRows) {
     PreparedQuery(
             Estimates estimates,
             ExactDigits digits,
@@ -70,7 +73,7 @@ record PreparedQuery(
             Origins origins,
             List<Variable> columns,
             Function<Findings, PreparedQuery> withFindings) {
-        this(estimates, digits, variables.apart(), origins, columns, withFindings, null, variables.copy());
+        this(estimates, digits, variables.apart(), origins, columns, withFindings, null, variables.copy(), Feed::of);
     }
 
     /** A query that follows one whose sum of floats was not finite tests each of its addends. */
@@ -216,7 +219,12 @@ record PreparedQuery(
                 columns,
                 withFindings,
                 reused == null ? null : reused.withoutPlan(),
-                forPlans);
+                forPlans,
+                virtualRows);
+    }
+
+    PreparedQuery withVirtualRows(Function<Read.Virtual, Feed> rows) {
+        return new PreparedQuery(estimates, digits, variables, origins, columns, withFindings, reused, forPlans, rows);
     }
 
     private Origin originOf(Scan scan) {

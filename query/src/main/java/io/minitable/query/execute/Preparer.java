@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import java.util.Objects;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.estimate.Findings;
@@ -22,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  * Prepares queries of samples, from the {@linkplain GenericPlan generic plans} that their {@linkplain Panel panels} keep where it can. Any thread may call.
  *
  * <p>Nothing is ever invalidated. The key has all that planning reads: the bound tree, in which tables, views, rights and the time zone
- * have had their effect; the settings; which tables have samples; and which are small enough to be read whole. So a plan outlasts the changes
+ * have had their effect; the settings; which tables have samples; which are small enough to be read whole; and the {@link Findings}. So a plan outlasts the changes
  * to other tables, and holds no catalog.
  */
 final class Preparer {
     /** About what the key and the stages of a plan take, for each part of the bound expressions and each column of a scan. */
     private static final int BYTES_A_PART = 600;
+
+    /** With the bounds that are made of it. */
+    private static final int BYTES_A_HISTOGRAM = 48 << 10;
 
     private static final int ENTRY_BYTES = 4 << 10;
 
@@ -36,21 +40,29 @@ final class Preparer {
 
     /**
      * @param dimensions the tables that may be read whole, smallest first
-     * @param fewValues what surveys have found; null before they have run
      */
     record Key(
             QueryShape shape,
             ReadSettings settings,
             Set<Long> sampledIds,
             List<Table.Stored> dimensions,
-            @Nullable Map<Survey, Long> fewValues) {
+            Findings findings) {
+        /** Equal for the keys that differ only in what was found. A panel keeps one plan for them all, since old findings seldom come back. */
+        int slot() {
+            return Objects.hash(shape, settings, sampledIds, dimensions, findings.isAwaited());
+        }
+
+        Key with(Findings found) {
+            return new Key(shape, settings, sampledIds, dimensions, found);
+        }
+
         Dimensions asDimensions() {
             return table ->
                     dimensions.contains(table) ? OptionalLong.of(dimensions.indexOf(table)) : OptionalLong.empty();
         }
 
         long bytes() {
-            return ENTRY_BYTES
+            return ENTRY_BYTES + (long) BYTES_A_HISTOGRAM * findings.histograms().size()
                     + BYTES_A_PART
                             * (shape.size()
                                     + shape.scans().stream()
@@ -92,50 +104,37 @@ final class Preparer {
         // If the planner has made use of some filter's value, each set of filters gets a plan of its own.
         QueryShape.Instance unfiltered = query.instance().withoutFilters();
         Panel shared = query.panelOf(unfiltered.shape());
-        var sharedKey = new Key(unfiltered.shape(), planned, sampledIds, small, null);
+        var sharedKey = new Key(unfiltered.shape(), planned, sampledIds, small, Findings.NONE);
         Panel.KeptPlan ofAll = shared.planFor(sharedKey);
         return (ofAll == null || ofAll.plan().map(GenericPlan::plan).isPresent())
-                ? prepare(shared, sharedKey, bound, unfiltered.literals(), Findings.NONE)
+                ? prepare(shared, sharedKey, bound, unfiltered.literals())
                 : prepare(
                         query.panel(),
-                        new Key(query.shape(), planned, sampledIds, small, null),
+                        new Key(query.shape(), planned, sampledIds, small, Findings.NONE),
                         bound,
-                        query.instance().literals(),
-                        Findings.NONE);
+                        query.instance().literals());
     }
 
-    private PreparedQuery prepare(Panel panel, Key key, BoundQuery bound, Literals literals, Findings findings) {
-        BiFunction<Relation, Findings, PreparedQuery> anew = (relation, known) -> PreparedQuery.of(
+    private PreparedQuery prepare(Panel panel, Key key, BoundQuery bound, Literals literals) {
+        Function<Relation, PreparedQuery> anew = relation -> PreparedQuery.of(
                 new BoundQuery(
                         relation, bound.parameterTypes(), bound.variables().copy()),
                 key.settings,
                 key.sampledIds,
                 key.asDimensions(),
                 false,
-                known);
-        // Tails and limits change with every write.
-        Function<Findings, PreparedQuery> informer = found -> found.tails().isEmpty()
-                        && found.limits().isEmpty()
-                        && found.histograms().isEmpty()
-                        && found.rowSamples().isEmpty()
-                ? prepare(
-                        panel,
-                        new Key(key.shape, key.settings, key.sampledIds, key.dimensions, Map.copyOf(found.fewValues())),
-                        bound,
-                        literals,
-                        found)
-                : anew.apply(bound.relation(), found);
-
+                key.findings);
+        Function<Findings, PreparedQuery> informer = found -> prepare(panel, key.with(found), bound, literals);
         Panel.KeptPlan known = panel.planFor(key);
         if (known != null && known.plan().isPresent()) {
             kept.increment();
             return known.plan().get().with(literals, informer);
         }
         made.increment();
-        PreparedQuery fresh = anew.apply(bound.relation(), findings);
+        PreparedQuery fresh = anew.apply(bound.relation());
         if (known == null && panel.notePlanned(key)) {
             Optional<GenericPlan> generic =
-                    GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, literals);
+                    GenericPlan.of(() -> anew.apply(key.shape.relation()), fresh, literals);
             panel.keep(new Panel.KeptPlan(key, generic));
             if (generic.isPresent()) {
                 return generic.get().with(literals, informer);

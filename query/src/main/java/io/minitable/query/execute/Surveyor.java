@@ -1,5 +1,11 @@
 package io.minitable.query.execute;
 
+import java.util.Collection;
+import io.minitable.estimate.StoredColumn;
+import io.minitable.estimate.ColumnTail;
+import io.minitable.estimate.TailScan;
+import io.minitable.estimate.SourceExtremes;
+import com.google.common.base.Ticker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -54,9 +60,8 @@ import org.jspecify.annotations.Nullable;
  * have beyond its ends. It also finds out whether the argument of a distinct count has few values, and whether the key of a group is unique.
  *
  * @param rates the sample of each table that is surveyed, given the most rows that it may have; null if it has no sample of rows
- * @param withManyValues the reads that have lately found too many values to limit a count, and so are not made again
  */
-record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueRead> withManyValues) {
+record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, SurveyMemory memory) {
     /** More rows would find only outliers that hardly any interval must reach, and make the first survey slow. */
     private static final long MOST_ROWS = 2_000_000;
 
@@ -65,16 +70,8 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
 
     private static final long ROWS_FOR_VALUES = 50_000;
 
-    /** Most distinct counts are of many values, and their surveys would cost each of them a round trip. A finding of few is never kept. */
-    private static final Duration MANY_VALUES_LAST = Duration.ofSeconds(20);
-
-    /** A survey of a key with many values sends them all, and how often they repeat changes slowly. */
-    private static final Duration SURVEYED_KEYS_LAST = Duration.ofMinutes(5);
-
-    /** So it does for a key with few values, once its survey has seen this many rows. */
+    /** The survey of a key with few values is remembered once it has seen this many rows. */
     private static final int SETTLED_KEY_ROWS = 5_000;
-
-    private static final int MAX_KEPT_READS = 10_000;
 
     record ValueRead(long tableId, @Nullable Rate rate, HashCode fragment) {
         static ValueRead of(Read.Partial read) {
@@ -87,24 +84,11 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
     }
 
     Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates) {
-        this(rates, new HashSet<>());
+        this(rates, new SurveyMemory(Ticker.systemTicker()));
     }
 
-    static Surveyor of(WatermarkReading reading) {
-        return new Surveyor((table, mostRows) -> rateIn(reading, table, mostRows));
-    }
-
-    /** A set for all of a gateway's queries of the present. */
-    static Set<ValueRead> newMemory() {
-        return Collections.newSetFromMap(CacheBuilder.newBuilder()
-                .maximumSize(MAX_KEPT_READS)
-                .expireAfterWrite(MANY_VALUES_LAST)
-                .<ValueRead, Boolean>build()
-                .asMap());
-    }
-
-    Surveyor remembering(Set<ValueRead> memory) {
-        return new Surveyor(rates, memory);
+    static Surveyor of(WatermarkReading reading, SurveyMemory memory) {
+        return new Surveyor((table, mostRows) -> rateIn(reading, table, mostRows), memory);
     }
 
     /** The largest ready sample, or a tenth, a hundredth or less of it if it is too large. */
@@ -119,41 +103,50 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
         return rate;
     }
 
-    Map<Survey, Read.Partial> reads(PreparedQuery query) {
-        Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
+    /** The sample that each survey of outliers reads. */
+    private Map<Survey, Rate> ratesOfSurveys(PreparedQuery query) {
+        Map<Survey, Rate> surveyed = new LinkedHashMap<>();
         for (Survey survey : query.estimates().inquiry().surveys()) {
             if (survey.scan().table() instanceof Table.Stored table
                     && query.origins().of(survey.scan()) instanceof Origin.Sample) {
-                Optional.ofNullable(rates.apply(table, MOST_ROWS))
-                        .ifPresent(rate -> reads.put(survey, SurveyRead.of(survey, rate, query.variables())));
+                Optional.ofNullable(rates.apply(table, MOST_ROWS)).ifPresent(rate -> surveyed.put(survey, rate));
             }
         }
+        return surveyed;
+    }
+
+    Map<Survey, Read.Partial> reads(PreparedQuery query) {
+        Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
+        ratesOfSurveys(query).forEach((survey, rate) -> reads.put(survey, SurveyRead.of(survey, rate, query.variables())));
         return reads;
     }
 
     /**
-     * The query with the bounds that the tails and its surveys give.
+     * The query with the bounds that the source's extremes and its surveys give.
      *
-     * @param findings the source's, to which the surveys' are added
-     * @param local runs a query that reads no stored table
+     * @param local runs a query that reads no stored table, with the function for its reads
      */
     PreparedQuery inform(
             PreparedQuery query,
-            Findings findings,
+            SourceExtremes source,
             Function<Read.Partial, Feed> fetcher,
-            Function<Plan, List<@Nullable Object[]>> local) {
-        reads(query).forEach((survey, read) -> {
+            BiFunction<Plan, Function<Read.Virtual, Feed>, List<@Nullable Object[]>> local) {
+        Findings findings = source.asFindings();
+        Function<Read.Virtual, Feed> virtualRows = read -> read.table().rows() instanceof TailScan.Source(var columns)
+                ? memory.tableOf(columns, tailsOf(columns, source)).feed(read, plan -> local.apply(plan, Feed::of))
+                : Feed.of(read);
+        ratesOfSurveys(query).forEach((survey, rate) -> {
             try {
-                if (findings.tails().keySet().containsAll(survey.tails())) {
-                    Histogram sampled = histogramOf(fetcher.apply(read));
-                    double fraction = requireNonNull(read.rate()).fraction().doubleValue();
-                    findings.histograms()
-                            .put(
-                                    survey,
-                                    survey.overTails(findings, query.variables())
-                                            .map(rows -> weighted(local.apply(plan(rows, query))))
-                                            .map(values -> sampled.extendedBy(Histogram.ofTail(values, fraction)))
-                                            .orElse(sampled));
+                if (source.tails().keySet().containsAll(survey.tails())) {
+                    Histogram histogram = memory.histogram(survey, rate, tailsOf(survey.tails(), source), () -> {
+                        Histogram sampled = histogramOf(fetcher.apply(SurveyRead.of(survey, rate, query.variables())));
+                        double fraction = rate.fraction().doubleValue();
+                        return survey.overTails(findings, query.variables())
+                                .map(rows -> weighted(local.apply(plan(rows, query), virtualRows)))
+                                .map(values -> sampled.extendedBy(Histogram.ofTail(values, fraction)))
+                                .orElse(sampled);
+                    });
+                    findings.histograms().put(survey, histogram);
                 }
             } catch (MinitableException failure) {
                 throwUnlessOfSurvey(failure);
@@ -170,12 +163,18 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
         for (Table.Stored table : query.estimates().inquiry().siteTables()) {
             findings.rowSamples().computeIfAbsent(table, _ -> rates.apply(table, MOST_ROWS));
         }
-        return findings.tails().isEmpty()
+        boolean isNothingFound = findings.tails().isEmpty()
                         && findings.rowSamples().isEmpty()
                         && findings.fewValues().isEmpty()
-                        && query.estimates().inquiry().limitedColumns().isEmpty()
-                ? query
-                : query.withFindings().apply(findings);
+                        && query.estimates().inquiry().limitedColumns().isEmpty();
+        return (isNothingFound ? query : query.withFindings().apply(findings)).withVirtualRows(virtualRows);
+    }
+
+    private static List<ColumnTail> tailsOf(Collection<StoredColumn> columns, SourceExtremes source) {
+        return columns.stream()
+                .sorted(Comparator.comparingInt(StoredColumn::position))
+                .map(column -> requireNonNull(source.tails().get(column)))
+                .toList();
     }
 
     /** The expression may fail on rows that the query leaves out, and a new sample lacks old watermarks. */
@@ -208,25 +207,16 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
     /** If a value was seen only once, the table may have many more, and one group all of those. */
     private OptionalLong fewValuesIn(Read.Partial read, Function<Read.Partial, Feed> fetcher) {
         ValueRead key = ValueRead.of(read);
-        if (withManyValues.contains(key)) {
+        if (memory.withManyValues().contains(key)) {
             return OptionalLong.empty();
         }
         Map<Object, Long> rows = rowsByValue(fetcher.apply(read), FEW_VALUES);
         if (rows.size() > FEW_VALUES) {
-            withManyValues.add(key);
+            memory.withManyValues().add(key);
         }
         return rows.isEmpty() || rows.size() > FEW_VALUES || rows.containsValue(1L)
                 ? OptionalLong.empty()
                 : OptionalLong.of(rows.size());
-    }
-
-    /** A map for all of a gateway's surveys of keys at the present. */
-    static Map<ValueRead, LoneGroups> newKeyMemory() {
-        return CacheBuilder.newBuilder()
-                .maximumSize(MAX_KEPT_READS)
-                .expireAfterWrite(SURVEYED_KEYS_LAST)
-                .<ValueRead, LoneGroups>build()
-                .asMap();
     }
 
     /** What the tables say of the keys of a query's groups, given the recent surveys and how many rows each sample has. */
@@ -291,7 +281,11 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
 
     /** All the rows of a plan that reads only virtual tables. It closes the execution. */
     static List<@Nullable Object[]> run(Plan plan, Execution execution) {
-        return run(plan, execution, read -> Feed.of((Read.Virtual) read));
+        return runOver(plan, execution, Feed::of);
+    }
+
+    static List<@Nullable Object[]> runOver(Plan plan, Execution execution, Function<Read.Virtual, Feed> virtualRows) {
+        return run(plan, execution, read -> virtualRows.apply((Read.Virtual) read));
     }
 
     static List<@Nullable Object[]> run(Plan plan, Execution execution, Function<Read, Feed> fetcher) {

@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import io.minitable.estimate.SourceExtremes;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.client.MinitableClient;
 import io.minitable.estimate.ColumnLimits;
@@ -151,7 +152,7 @@ public final class TailFetcher {
         }
 
         /** May block. A column is left out unless every key range has a reply that holds at the watermark. */
-        public Findings at(long watermark) {
+        public SourceExtremes at(long watermark) {
             Map<StoredColumn, ColumnTail> tails = new HashMap<>();
             Map<StoredColumn, ColumnLimits> limits = new HashMap<>();
             long startNanos = System.nanoTime();
@@ -164,7 +165,7 @@ public final class TailFetcher {
                     }
                 });
             }
-            return Findings.ofSource(tails, limits);
+            return new SourceExtremes(tails, limits);
         }
 
         /** A tablet may have got another leader since the query last asked. No wait helps a watermark from before that leader's scan. */

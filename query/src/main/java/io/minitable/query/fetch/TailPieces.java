@@ -118,6 +118,6 @@ final class TailPieces {
                         piece.reply.getRowsList().stream().filter(row -> piece.keys.contains(Key.from(row.getKey()))))
                 .filter(row -> TailRows.existsAt(row, timestamp))
                 .toList();
-        return ColumnTail.of(schema, TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
+        return ColumnTail.of(schema, position, TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.estimate.SourceExtremes;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -293,7 +294,7 @@ final class LocalTables implements AutoCloseable {
     private PreparedQuery surveyed(PreparedQuery query, int parts) {
         return new Surveyor((table, _) ->
                         catalog.getTables((int) table.id() - 1).getSampleRatesCount() == 0 ? null : surveyRate)
-                .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
+                .inform(query, tails(query), read -> partial(read, parts), this::runLocallyOver);
     }
 
     /** Lets these tables be read whole when they are joined to others. */
@@ -318,14 +319,18 @@ final class LocalTables implements AutoCloseable {
         return Surveyor.run(plan, execution());
     }
 
+    List<@Nullable Object[]> runLocallyOver(Plan plan, Function<Read.Virtual, Feed> virtualRows) {
+        return Surveyor.runOver(plan, execution(), virtualRows);
+    }
+
     Execution execution() {
         return new Execution(workers.session(), spools, dataflows, new Cancellation());
     }
 
     /** The tails and limits that the query asks for. */
-    Findings tails(PreparedQuery query) {
+    SourceExtremes tails(PreparedQuery query) {
         Inquiry asked = query.estimates().inquiry();
-        return Findings.ofSource(
+        return new SourceExtremes(
                 asked.columns().stream()
                         .collect(toMap(column -> column, column -> tails.computeIfAbsent(column, this::tail))),
                 asked.limitedColumns().stream()
@@ -392,7 +397,7 @@ final class LocalTables implements AutoCloseable {
                         .build());
             }
         });
-        return ColumnTail.of(schema, TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
+        return ColumnTail.of(schema, column.position(), TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
     }
 
     /** The rows of any plan, with no checks. */
@@ -462,7 +467,7 @@ final class LocalTables implements AutoCloseable {
                 query,
                 new SideRoom(maxSideBytes, new MemoryAccount(Long.MAX_VALUE)),
                 Map.of(),
-                read -> feed(read, parts),
+                read -> read instanceof Read.Virtual virtual ? query.virtualRows().apply(virtual) : feed(read, parts),
                 _ -> {},
                 work -> work.apply(execution()));
         return execution -> Sides.feedFirstFit(execution, joined, plain, plan -> {
@@ -564,7 +569,7 @@ final class LocalTables implements AutoCloseable {
                     query,
                     () -> Surveyor.ofKeys(
                             query,
-                            Surveyor.newKeyMemory(),
+                            new HashMap<>(),
                             (table, rate) ->
                                     entries(table, List.of(KeyRange.ALL), rate).count(),
                             read -> partial(read, 2)),

@@ -173,7 +173,7 @@ class SurveyorTest {
 
     @Test
     void manyValuesAreSurveyedOnceAndFewEveryTime() {
-        Surveyor surveyor = new Surveyor((_, _) -> Rate.parse(RATE)).remembering(Surveyor.newMemory());
+        Surveyor surveyor = new Surveyor((_, _) -> Rate.parse(RATE));
         List<String> surveyed = new ArrayList<>();
 
         for (String value : List.of("id % 2000", "shop", "id % 2000", "shop")) {
@@ -185,7 +185,7 @@ class SurveyorTest {
                         surveyed.add(value);
                         return tables.partial(read, 2);
                     },
-                    tables::runLocally);
+                    tables::runLocallyOver);
         }
 
         assertThat(surveyed).containsExactly("id % 2000", "shop", "shop");
@@ -233,7 +233,7 @@ class SurveyorTest {
                 _ -> {
                     throw SqlState.TOO_STALE.error("below the floor");
                 },
-                tables::runLocally);
+                tables::runLocallyOver);
         assertThat(informed.estimates().caveats()).containsExactly(Caveat.UNKNOWN_TAIL);
         assertThatThrownBy(() -> surveyor.inform(
                         query,
@@ -241,7 +241,7 @@ class SurveyorTest {
                         _ -> {
                             throw SqlState.QUERY_CANCELED.error("canceled");
                         },
-                        tables::runLocally))
+                        tables::runLocallyOver))
                 .hasMessage("canceled");
     }
 }

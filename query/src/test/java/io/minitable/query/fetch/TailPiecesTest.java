@@ -37,12 +37,12 @@ class TailPiecesTest {
         TailsReply parent = reply(100, KeyRange.ALL, 1, 2, 11, 12);
         TailsReply right = reply(200, HALVES.getLast(), 11);
         TailPieces splitting = pieces(parent, right);
-        assertThat(splitting.tailAt(100).rows()).hasSize(3);
+        assertThat(splitting.tailAt(100).size()).isEqualTo(3);
         assertThat(splitting.holdsAt(100)).isTrue();
         assertThat(splitting.holdsAt(101)).isFalse();
 
         TailPieces split = pieces(parent, right, reply(300, HALVES.getFirst(), 1));
-        assertThat(split.tailAt(100).rows()).hasSize(2);
+        assertThat(split.tailAt(100).size()).isEqualTo(2);
         assertThat(split.holdsAt(200)).isTrue();
         assertThat(split.replies()).doesNotContain(parent);
     }
@@ -64,7 +64,7 @@ class TailPiecesTest {
         TailPieces pieces = pieces(reply(100, HALVES.getFirst(), 1), right.build());
         assertThat(List.of(39, 40, 100, 101)).map(pieces::holdsAt).containsExactly(false, true, true, false);
         assertThat(List.of(59, 60, 70))
-                .map(timestamp -> pieces.tailAt(timestamp).rows().size())
+                .map(timestamp -> pieces.tailAt(timestamp).size())
                 .containsExactly(2, 1, 2);
     }
 }

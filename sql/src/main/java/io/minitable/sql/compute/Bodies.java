@@ -52,6 +52,7 @@ public final class Bodies {
                     case BigDecimal number -> number.setScale(type.scale(), RoundingMode.HALF_UP);
                     case Instant instant -> LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
                     case EngineInterval(int months, int days, long micros) -> new Interval(months, days, micros);
+                    case PackedDoubles _ -> value;
                     case List<?> elements ->
                         elements.stream()
                                 .map(element -> boxed(element, type.element()))

@@ -1,5 +1,6 @@
 package io.minitable.vector.page;
 
+import io.minitable.sql.compute.PackedDoubles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.core.Cells;
@@ -84,6 +85,7 @@ public final class Boxing {
             case String _, byte[] _, UUID _ -> Cells.encode(value);
             case EngineInterval(int months, int days, long micros) -> cellOf(new Interval(months, days, micros));
             case Interval span -> IntervalCells.of(span);
+            case PackedDoubles numbers -> numbers.cell();
             case List<?> elements ->
                 Cells.encode(elements.stream().map(Boxing::storable).toList());
             default -> throw new Unsupported("type");
@@ -103,6 +105,7 @@ public final class Boxing {
             case BYTEA -> cell;
             case UUID -> Cells.decode(ColumnType.UUID, cell, 0, cell.length);
             case INTERVAL -> IntervalCells.read(cell);
+            case PgType kind when kind.isArray() && PackedDoubles.isCell(cell) -> PackedDoubles.ofCell(cell);
             case PgType kind
             when kind.isArray() ->
                 Json.parseStrings(new String(cell, UTF_8)).stream()

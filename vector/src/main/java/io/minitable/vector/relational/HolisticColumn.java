@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import io.minitable.sql.compute.PackedDoubles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -42,7 +43,7 @@ final class HolisticColumn extends AggregateColumn {
 
     /** Whether the rows whose value is NULL count. The caller leaves them out of the others. */
     static boolean takesNulls(Aggregate call) {
-        return call.name().equals("array_agg") || call.name().equals(ONLY_VALUE);
+        return List.of("array_agg", PackedDoubles.AGGREGATE, ONLY_VALUE).contains(call.name());
     }
 
     /** The operands are in the aggregate's own order, and then in that of its input. */
@@ -88,6 +89,7 @@ final class HolisticColumn extends AggregateColumn {
             case "percentile_cont" ->
                 isFraction && isFloat ? (values, from, to) -> interpolated(values, from, to, fraction) : null;
             case "array_agg" -> (values, from, to) -> listed(values, from, to, 0);
+            case PackedDoubles.AGGREGATE -> HolisticColumn::packed;
             case "string_agg" ->
                 (values, from, to) ->
                         Joiner.on((String) parameter).join(listed(values, from, to, ((String) parameter).length()));
@@ -146,6 +148,14 @@ final class HolisticColumn extends AggregateColumn {
         double place = fraction * (to - from - 1);
         double below = finite(sorted, from + (int) Math.floor(place));
         return below + (place - Math.floor(place)) * (finite(sorted, from + (int) Math.ceil(place)) - below);
+    }
+
+    private static PackedDoubles packed(Column values, int from, int to) {
+        double[] numbers = new double[to - from];
+        for (int row = from; row < to; row++) {
+            numbers[row - from] = Double.longBitsToDouble(values.values()[row]);
+        }
+        return new PackedDoubles(numbers);
     }
 
     private static List<@Nullable Object> listed(Column values, int from, int to, int separatorBytes) {
