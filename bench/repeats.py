@@ -2,7 +2,7 @@
 """The gateway's CPU for a repeated panel, at a fixed rate and under auto, while its table is updated. It needs psycopg 3.
 
 It starts a local cluster in FOLDER, and loads a million rows there unless an earlier run has. The figures leave out the JVM's
-compiler threads, and what the gateway spends on the updates. Each is the median of the rounds after the first half, with their range.
+compiler threads, and what the gateway spends when it is idle. Each is the median of the rounds after the first half, with their range.
 """
 import argparse
 import random
@@ -43,8 +43,8 @@ def cluster(*arguments: str) -> None:
     subprocess.run([options.minitable, "cluster", *arguments, "--dir", options.folder], check=True, stdout=subprocess.DEVNULL)
 
 
-def connect(rate: str = "off") -> psycopg.Connection:
-    connection = psycopg.connect(host="127.0.0.1", port=options.base_port, user="minitable", dbname="minitable", autocommit=True,
+def connect(rate: str = "off", gateway: int = 0) -> psycopg.Connection:
+    connection = psycopg.connect(host="127.0.0.1", port=options.base_port + gateway, user="minitable", dbname="minitable", autocommit=True,
                                  prepare_threshold=None)
     connection.execute(f"SET minitable.sample = '{rate}'")
     return connection
@@ -60,8 +60,8 @@ def load(admin: psycopg.Connection) -> None:
 
 
 def update_for_ever() -> None:
-    """0.3% of the rows a minute."""
-    with connect() as writer:
+    """0.3% of the rows a minute, through the other gateway."""
+    with connect(gateway=1) as writer:
         while not has_ended.wait(0.1):
             ids = ", ".join(str(random.randint(1, ROWS)) for _ in range(5))
             writer.execute(f"UPDATE pages SET fetch_ms = {int(20 + random.expovariate(1 / 300))} WHERE id IN ({ids})")

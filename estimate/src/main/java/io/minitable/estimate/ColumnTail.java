@@ -1,5 +1,7 @@
 package io.minitable.estimate;
 
+import java.util.Objects;
+import java.util.HashMap;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailRow;
@@ -39,33 +41,51 @@ public final class ColumnTail {
      * @param values of the table's columns, then the commit timestamp, and last the {@link #weight}
      */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Row(Key key, @Nullable Object[] values, double weight) {}
+    private record Row(long id, Key key, @Nullable Object[] values, double weight) {}
 
     private ColumnTail(List<Row> rows, Summary summary) {
         this.rows = rows;
         this.summary = summary;
     }
 
-    /** The tail of the column at this position. */
-    public static ColumnTail of(TableSchema schema, int position, List<TailRow> kept) {
+    /** The tail of the column at this position. It is the earlier tail of that column if that has the same rows, and else shares those that it has. */
+    public static ColumnTail of(TableSchema schema, int position, List<TailRow> kept, @Nullable ColumnTail earlier) {
+        Map<Long, Row> known = HashMap.newHashMap(kept.size());
+        if (earlier != null) {
+            earlier.rows.forEach(row -> known.put(row.id, row));
+            if (kept.size() == earlier.size() && kept.stream().allMatch(row -> known.containsKey(idOf(row)))) {
+                return earlier;
+            }
+        }
         List<Row> rows = new ArrayList<>();
         Set<Integer> omitted = new HashSet<>();
         boolean hasNegative = false;
         boolean hasInfinite = false;
         for (TailRow row : kept) {
-            Key key = Key.from(row.getKey());
-            double weight = 1 / TailRows.chance(row);
-            List<@Nullable Object> values = new ArrayList<>(GeneratedColumns.decode(schema, key, row.getValue()));
-            values.add(row.getCommitTimestamp());
-            values.add(weight);
-            rows.add(new Row(key, values.toArray(), weight));
+            Row decoded = Objects.requireNonNullElseGet(known.get(idOf(row)), () -> decode(schema, row));
+            rows.add(decoded);
             omitted.addAll(row.getOmittedList());
-            if (values.get(position) instanceof Number value) {
+            if (decoded.values[position] instanceof Number value) {
                 hasNegative |= value.doubleValue() < 0;
                 hasInfinite |= !Double.isFinite(value.doubleValue());
             }
         }
         return new ColumnTail(rows, new Summary(omitted, typicalSizeOf(kept), hasNegative, hasInfinite));
+    }
+
+    /** That the row was removed later makes no difference to a tail that has it. */
+    private static long idOf(TailRow row) {
+        return TailRows.id(
+                row.getRemovedAt() == 0 ? row : row.toBuilder().clearRemovedAt().build());
+    }
+
+    private static Row decode(TableSchema schema, TailRow row) {
+        Key key = Key.from(row.getKey());
+        double weight = 1 / TailRows.chance(row);
+        List<@Nullable Object> values = new ArrayList<>(GeneratedColumns.decode(schema, key, row.getValue()));
+        values.add(row.getCommitTimestamp());
+        values.add(weight);
+        return new Row(idOf(row), key, values.toArray(), weight);
     }
 
     private static double typicalSizeOf(List<TailRow> rows) {
@@ -94,9 +114,15 @@ public final class ColumnTail {
 
     /** The rows of a {@link TailScan}, which must not be written to. A row that is in several tails has the least of its weights. */
     public static List<@Nullable Object[]> union(List<ColumnTail> tails) {
+        if (tails.size() == 1) {
+            return tails.getFirst().rows.stream()
+                    .<@Nullable Object[]>map(Row::values)
+                    .toList();
+        }
         Map<Key, Row> rows = new LinkedHashMap<>();
         for (ColumnTail tail : tails) {
-            tail.rows.forEach(row -> rows.merge(row.key, row, (one, other) -> one.weight <= other.weight ? one : other));
+            tail.rows.forEach(
+                    row -> rows.merge(row.key, row, (one, other) -> one.weight <= other.weight ? one : other));
         }
         return rows.values().stream().<@Nullable Object[]>map(Row::values).toList();
     }

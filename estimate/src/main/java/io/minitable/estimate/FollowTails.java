@@ -275,7 +275,10 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return new Binding(
                 wanted.variable(),
                 Aggregates.call(
-                        PackedDoubles.AGGREGATE, Scalars.and(filter), LIST, marker.name().equals(VALUES) ? number : weight));
+                        PackedDoubles.AGGREGATE,
+                        Scalars.and(filter),
+                        LIST,
+                        marker.name().equals(VALUES) ? number : weight));
     }
 
     private static List<List<Variable>> twinSets(List<List<Variable>> sets, Map<Variable, Variable> twins) {

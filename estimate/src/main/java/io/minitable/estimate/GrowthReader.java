@@ -128,10 +128,7 @@ final class GrowthReader {
         Set<StoredColumn> columns = scan.equals(followed) ? Set.of(column) : Set.of();
         Growth growth = inquiry.tail(column)
                 .map(tail -> new Growth(
-                        tail.hasNegative() ? Reach.KNOWN : Reach.NONE,
-                        Reach.KNOWN,
-                        tail.typicalSize(),
-                        columns))
+                        tail.hasNegative() ? Reach.KNOWN : Reach.NONE, Reach.KNOWN, tail.typicalSize(), columns))
                 .orElse(new Growth(withoutTail, withoutTail, 1, columns));
         return columns.isEmpty() ? growth.unlimited() : growth;
     }

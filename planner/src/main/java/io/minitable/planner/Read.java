@@ -31,7 +31,11 @@ public sealed interface Read {
      *
      * @param filter only a column's tail has one
      */
-    record Virtual(String name, Table.Virtual table, List<Integer> positions, @Nullable Filter filter) implements Read {
+    record Virtual(
+            String name,
+            Table.Virtual table,
+            List<Integer> positions,
+            @Nullable Filter filter) implements Read {
         /** @param columns all those of the table, as the condition names them */
         public record Filter(List<Scalar.Variable> columns, Scalar condition) {}
     }

@@ -94,7 +94,11 @@ final class Reads {
     Relation virtual(Scan scan, Table.Virtual table, @Nullable Scalar condition, Set<Variable> needed) {
         List<Integer> positions = positions(scan, needed);
         return add(
-                new Read.Virtual(nextName(), table, positions, condition == null ? null : new Read.Virtual.Filter(scan.columns(), condition)),
+                new Read.Virtual(
+                        nextName(),
+                        table,
+                        positions,
+                        condition == null ? null : new Read.Virtual.Filter(scan.columns(), condition)),
                 positions.stream().map(scan.columns()::get).toList());
     }
 

@@ -26,6 +26,9 @@ public final class TailRows {
     /** The rows of infinite size may take this part of the room, on top of it. */
     private static final int ROOM_TO_INFINITE = 4;
 
+    /** A threshold is rounded up to one of so many values, and so stays the same while a few rows come and go. That leaves up to 4% of the room unused. */
+    private static final int THRESHOLDS_AN_OCTAVE = 32;
+
     private TailRows() {}
 
     /** The absolute value. It is infinite for NaN, and for a number so large that its priority would be. */
@@ -51,6 +54,14 @@ public final class TailRows {
         return row.getCommitTimestamp() <= timestamp && (row.getRemovedAt() == 0 || timestamp < row.getRemovedAt());
     }
 
+    /** Tells the rows of one column's tail apart, and the versions of a row. The priority stands for the key, of whose hash it has 52 bits. */
+    public static long id(TailRow row) {
+        long id = Double.doubleToLongBits(row.getPriority()) * MIXER;
+        id = (Long.rotateLeft(id, Integer.SIZE) + row.getCommitTimestamp()) * MIXER;
+        id = (Long.rotateLeft(id, Integer.SIZE) + row.getRemovedAt()) * MIXER;
+        return Long.rotateLeft(id, Integer.SIZE) + Double.doubleToLongBits(row.getThreshold());
+    }
+
     public static int bytes(TailRow row) {
         return Math.max(LEAST_ROW_BYTES, row.getKey().size() + row.getValue().size());
     }
@@ -65,7 +76,7 @@ public final class TailRows {
         return kept;
     }
 
-    /** The rows of the highest priority that fit, and at least one. The first to be left out is their new threshold. */
+    /** The rows of the highest priority that fit, and at least one. Their new threshold is no lower than the first that is left out. */
     public static List<TailRow> thinned(Collection<TailRow> rows, long maxBytes) {
         List<TailRow> sorted = new ArrayList<>(rows);
         sorted.sort(comparingDouble(TailRow::getPriority).reversed());
@@ -73,14 +84,23 @@ public final class TailRows {
         for (int i = 0; i < sorted.size(); i++) {
             bytes += bytes(sorted.get(i));
             if (bytes > maxBytes && i > 0) {
-                double threshold = sorted.get(i).getPriority();
+                double least = sorted.get(i).getPriority();
+                double rounded = roundedUp(least);
+                boolean mayRound = rounded < sorted.getFirst().getPriority();
+                double threshold = mayRound ? rounded : least;
                 return sorted.subList(0, i).stream()
-                        .map(row -> row.toBuilder()
-                                .setThreshold(Math.max(row.getThreshold(), threshold))
-                                .build())
+                        .filter(row -> !mayRound || row.getPriority() > threshold)
+                        .map(row -> row.getThreshold() >= threshold
+                                ? row
+                                : row.toBuilder().setThreshold(threshold).build())
                         .toList();
             }
         }
         return sorted;
+    }
+
+    private static double roundedUp(double priority) {
+        double steps = Math.ceil(THRESHOLDS_AN_OCTAVE * StrictMath.log(priority) / StrictMath.log(2));
+        return Math.max(priority, StrictMath.pow(2, steps / THRESHOLDS_AN_OCTAVE));
     }
 }

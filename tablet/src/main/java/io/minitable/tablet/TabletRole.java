@@ -130,7 +130,7 @@ public final class TabletRole implements Role {
     }
 
     void serveTails() {
-        TailService.start(environment, replicas);
+        TailService.start(environment, cluster, replicas, keeper.store());
     }
 
     /** Starts on any disk and store, such as their twins in memory, and without exact queries. */

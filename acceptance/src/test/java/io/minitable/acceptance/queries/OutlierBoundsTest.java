@@ -1,5 +1,7 @@
 package io.minitable.acceptance.queries;
 
+import io.minitable.node.local.LocalNode;
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -28,7 +30,7 @@ class OutlierBoundsTest {
     private String lastWrite = "0";
 
     @Test
-    void boundsFollowTheSourcesOutliersThroughWritesSplitsMovesAndRestarts() throws SQLException, IOException {
+    void boundsFollowTheSourcesOutliersThroughWritesSplitsMovesMergesAndRestarts() throws SQLException, IOException {
         Analyst.createNumbers(cluster, "parcels", ROWS);
         long[] unsampled = LongStream.iterate(KIND, id -> id <= ROWS, id -> id + 7 * 500)
                 .filter(id -> !Rate.parse("10%").hashes().contains(Key.of(id).hash()))
@@ -41,6 +43,13 @@ class OutlierBoundsTest {
         write("DELETE FROM parcels WHERE id = " + unsampled[unsampled.length - 1]);
         requireTightBounds("deleted again");
 
+        await("each of three tablets' two followers has its tails")
+                .atMost(TestCluster.PATIENCE)
+                .until(() -> tailsBy("copy", cluster.nodes(RoleName.TABLET))
+                                + tailsBy("scan", cluster.nodes(RoleName.TABLET))
+                        >= 9);
+        Map<LocalNode, Double> scans =
+                Maps.toMap(cluster.nodes(RoleName.TABLET), node -> tailsBy("scan", List.of(node)));
         cluster.execute("CALL minitable.split_tablet('parcels', 10000)");
         List<String> first = cluster.query(
                         "SELECT tablet_id, leader, replicas FROM minitable.tablets WHERE table_name = 'parcels' ORDER BY 1")
@@ -53,6 +62,22 @@ class OutlierBoundsTest {
         cluster.execute("CALL minitable.move_tablet(%s, '%s', '%s')".formatted(first.get(0), first.get(1), spare));
         setWeight(unsampled[1], 2 * GIANT);
         awaitTightBounds("after a split and a move");
+
+        cluster.execute("CALL minitable.merge_tablet('parcels', %d)".formatted(2 * ROWS / 3));
+        requireTightBounds("after a merge");
+        setWeight(unsampled[unsampled.length - 2], 4 * GIANT);
+        requireTightBounds("written among the absorbed keys");
+        LocalNode leader = cluster.node(
+                cluster.value(
+                        "SELECT leader FROM minitable.tablets WHERE table_name = 'parcels' ORDER BY tablet_id LIMIT 1 OFFSET 1"));
+        cluster.kill(leader);
+        write("UPDATE parcels SET kind = kind WHERE id % 5000 = 0");
+        awaitTightBounds("after a leader's death");
+        scans.forEach((node, before) -> assertThat(tailsBy("scan", List.of(node)))
+                .as("no tablet is scanned again, by %s", node.name())
+                .isLessThanOrEqualTo(before));
+        cluster.restart();
+        awaitTightBounds("after its return");
 
         // The gateway's last tail is seconds old, and lacks an outlier that the watermark has.
         setWeight(unsampled[3], 8 * GIANT);
@@ -73,6 +98,12 @@ class OutlierBoundsTest {
                             .getFirst()))
                     .isBetween(1.0 * GIANT + ROWS - 2, 1.01 * GIANT);
         }
+    }
+
+    private static double tailsBy(String way, List<LocalNode> nodes) {
+        return nodes.stream()
+                .mapToDouble(node -> TestCluster.metric(node, "minitable_tablet_tails_total{by=\"" + way))
+                .sum();
     }
 
     private void setWeight(long id, int weight) throws SQLException {

@@ -104,9 +104,7 @@ final class ScalarPrinter {
         Scalar filter = aggregate.filter();
         String clauses = order + (filter == null ? "" : " FILTER (WHERE " + print(filter) + ")") + over;
         return Builtins.foldedSql(
-                new Invocation(name, arguments, aggregate.type(), this::print),
-                aggregate.distinct(),
-                clauses);
+                new Invocation(name, arguments, aggregate.type(), this::print), aggregate.distinct(), clauses);
     }
 
     private String window(Window window) {

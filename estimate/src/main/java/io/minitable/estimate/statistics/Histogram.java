@@ -117,7 +117,10 @@ public record Histogram(List<Bin> bins, double certainFrom) {
     }
 
     private double[] numbersOfEnds() {
-        return Stream.of(DoubleStream.of(certainFrom), upperTail().numbers(), lowerTail().numbers())
+        return Stream.of(
+                        DoubleStream.of(certainFrom),
+                        upperTail().numbers(),
+                        lowerTail().numbers())
                 .flatMapToDouble(numbers -> numbers)
                 .toArray();
     }

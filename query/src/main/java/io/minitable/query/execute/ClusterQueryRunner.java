@@ -55,7 +55,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                 watermarks,
                 samples,
                 source,
-                new TailFetcher(environment, cluster.clock(), client),
+                new TailFetcher(environment, cluster, client),
                 new Admission(
                         settings,
                         meters,

@@ -29,9 +29,18 @@ record Literals(List<Constant> values) {
 
     private Read putInto(Read generic) {
         return switch (generic) {
-            case Read.Partial partial -> partial.with(partial.fragment().map(scalar -> Trees.replace(scalar, this::valueOf)));
-            case Read.Virtual(String name, var table, var positions, Read.Virtual.Filter(var columns, Scalar condition)) ->
-                new Read.Virtual(name, table, positions, new Read.Virtual.Filter(columns, Trees.replace(condition, this::valueOf)));
+            case Read.Partial partial ->
+                partial.with(partial.fragment().map(scalar -> Trees.replace(scalar, this::valueOf)));
+            case Read.Virtual(
+                    String name,
+                    var table,
+                    var positions,
+                    Read.Virtual.Filter(var columns, Scalar condition)) ->
+                new Read.Virtual(
+                        name,
+                        table,
+                        positions,
+                        new Read.Virtual.Filter(columns, Trees.replace(condition, this::valueOf)));
             default -> generic;
         };
     }

@@ -6,9 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Sample;
 import io.minitable.core.Settings;
-import io.minitable.estimate.Findings;
 import io.minitable.estimate.KeySurvey.Verdict;
-import io.minitable.estimate.LoneGroups;
 import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Plan;
 import io.minitable.planner.Read;
@@ -24,12 +22,8 @@ import io.minitable.rpc.Environment;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Relation;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out a prepared query once: its surveys, its reads of shards and tablets, and its final step. Any thread may call. */
@@ -65,7 +59,8 @@ final class PlanRunner {
                         query,
                         ofSource,
                         survey -> samples.fetch(survey, view, context.cancellation()),
-                        (plan, rows) -> engines.start(context.cancellation(), local -> Surveyor.runOver(plan, local, rows)));
+                        (plan, rows) ->
+                                engines.start(context.cancellation(), local -> Surveyor.runOver(plan, local, rows)));
     }
 
     /** A query of the past learns nothing of the present. One whose rows are saved must not depend on earlier queries. */
@@ -162,7 +157,12 @@ final class PlanRunner {
         }
     }
 
-    private Feed fetch(Read read, PreparedQuery query, @Nullable SampleView view, SourceReader.Reading reading, QueryContext context) {
+    private Feed fetch(
+            Read read,
+            PreparedQuery query,
+            @Nullable SampleView view,
+            SourceReader.Reading reading,
+            QueryContext context) {
         return switch (read) {
             case Read.Virtual virtual -> query.virtualRows().apply(virtual);
             case Read.Rows rows -> reading.fetch(rows);

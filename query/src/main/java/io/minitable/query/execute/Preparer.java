@@ -4,20 +4,16 @@ import java.util.Objects;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.estimate.Findings;
-import io.minitable.estimate.Survey;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares queries of samples, from the {@linkplain GenericPlan generic plans} that their {@linkplain Panel panels} keep where it can. Any thread may call.
@@ -62,7 +58,8 @@ final class Preparer {
         }
 
         long bytes() {
-            return ENTRY_BYTES + (long) BYTES_A_HISTOGRAM * findings.histograms().size()
+            return ENTRY_BYTES
+                    + (long) BYTES_A_HISTOGRAM * findings.histograms().size()
                     + BYTES_A_PART
                             * (shape.size()
                                     + shape.scans().stream()
@@ -133,8 +130,7 @@ final class Preparer {
         made.increment();
         PreparedQuery fresh = anew.apply(bound.relation());
         if (known == null && panel.notePlanned(key)) {
-            Optional<GenericPlan> generic =
-                    GenericPlan.of(() -> anew.apply(key.shape.relation()), fresh, literals);
+            Optional<GenericPlan> generic = GenericPlan.of(() -> anew.apply(key.shape.relation()), fresh, literals);
             panel.keep(new Panel.KeptPlan(key, generic));
             if (generic.isPresent()) {
                 return generic.get().with(literals, informer);

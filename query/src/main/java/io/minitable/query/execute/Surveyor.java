@@ -8,7 +8,6 @@ import io.minitable.estimate.SourceExtremes;
 import com.google.common.base.Ticker;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -36,19 +35,16 @@ import io.minitable.sql.tree.Table;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
@@ -117,7 +113,8 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, SurveyMemo
 
     Map<Survey, Read.Partial> reads(PreparedQuery query) {
         Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
-        ratesOfSurveys(query).forEach((survey, rate) -> reads.put(survey, SurveyRead.of(survey, rate, query.variables())));
+        ratesOfSurveys(query)
+                .forEach((survey, rate) -> reads.put(survey, SurveyRead.of(survey, rate, query.variables())));
         return reads;
     }
 
@@ -164,9 +161,9 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, SurveyMemo
             findings.rowSamples().computeIfAbsent(table, _ -> rates.apply(table, MOST_ROWS));
         }
         boolean isNothingFound = findings.tails().isEmpty()
-                        && findings.rowSamples().isEmpty()
-                        && findings.fewValues().isEmpty()
-                        && query.estimates().inquiry().limitedColumns().isEmpty();
+                && findings.rowSamples().isEmpty()
+                && findings.fewValues().isEmpty()
+                && query.estimates().inquiry().limitedColumns().isEmpty();
         return (isNothingFound ? query : query.withFindings().apply(findings)).withVirtualRows(virtualRows);
     }
 

@@ -54,7 +54,8 @@ final class TailTable {
         long[] selected = filter == null ? Bitmaps.all(rows.size()) : select(read.table(), filter, local);
         try {
             List<Column> wanted = read.positions().stream()
-                    .map(position -> columnAt(position, read.table().columns().get(position).type()))
+                    .map(position -> columnAt(
+                            position, read.table().columns().get(position).type()))
                     .toList();
             return Feed.of(new Feed.Chunk.Columnar(new Page(rows.size(), wanted, selected, null)));
         } catch (Unsupported _) {

@@ -1,15 +1,16 @@
 package io.minitable.query.fetch;
 
+import com.google.common.collect.Comparators;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.core.Gate;
 import io.minitable.estimate.SourceExtremes;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.client.MinitableClient;
 import io.minitable.estimate.ColumnLimits;
 import io.minitable.estimate.ColumnTail;
-import io.minitable.estimate.Findings;
 import io.minitable.estimate.Inquiry;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
@@ -30,11 +31,18 @@ public final class TailFetcher {
     /** Replies are asked to reach back this far, so that one round serves the watermark that is chosen next. */
     private static final long USUAL_LAG_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    private static final Duration POLL = Duration.ofMillis(50);
+    /** A new leader is found by the next round, so the first pauses are short. */
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(1);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
+
+    /** More than any server scans in a second. */
+    private static final long SCANNED_BYTES_A_SECOND = 64 << 20;
+
     private static final int MAX_COLUMNS = 64;
 
     private final Environment environment;
-    private final ClusterClock clock;
+    private final Cluster cluster;
     private final MinitableClient client;
     private final Map<Key, TailRounds> columns = CacheBuilder.newBuilder()
             .maximumSize(MAX_COLUMNS)
@@ -62,9 +70,9 @@ public final class TailFetcher {
         }
     }
 
-    public TailFetcher(Environment environment, ClusterClock clock, MinitableClient client) {
+    public TailFetcher(Environment environment, Cluster cluster, MinitableClient client) {
         this.environment = environment;
-        this.clock = clock;
+        this.cluster = cluster;
         this.client = client;
     }
 
@@ -72,7 +80,7 @@ public final class TailFetcher {
     public Scans awaitScans(
             Inquiry inquiry, OptionalLong fixedWatermark, Duration maxStaleness, Cancellation cancellation) {
         var scans = new Scans(
-                fixedWatermark.orElse(clock.lowerBoundMicros() - USUAL_LAG_MICROS),
+                fixedWatermark.orElse(cluster.clock().lowerBoundMicros() - USUAL_LAG_MICROS),
                 Patience.of(maxStaleness),
                 cancellation);
         inquiry.limitedColumns().forEach(column -> scans.await(column, rounds(column, false)));
@@ -88,6 +96,7 @@ public final class TailFetcher {
                         (server, request) ->
                                 environment.rpc().call(server, QueryMethods.TAILS, request, TailRounds.TIMEOUT),
                         SourceReader.open(client, table)::tablets,
+                        () -> Gate.COPIED_TAILS.isOpenAt(cluster.version()),
                         column,
                         wantsRows));
     }
@@ -107,7 +116,7 @@ public final class TailFetcher {
             this.cancellation = cancellation;
         }
 
-        /** Without its tail a bound is open, and without limits a query is refused. So it waits for any scan, also that of a tablet's new leader. */
+        /** Without its tail a bound is open, and without limits a query is refused. So it waits for any scan that may end in time. */
         void await(StoredColumn column, TailRounds rounds) {
             answers.add(
                     new Answer(column, rounds, roundWith(TailRounds.Round::isWhole, rounds, wantedSince, askedNanos)));
@@ -117,7 +126,7 @@ public final class TailFetcher {
         private TailRounds.Round roundWith(
                 Predicate<TailRounds.Round> test, TailRounds rounds, long since, long startNanos) {
             long leaderDueNanos = startNanos;
-            while (true) {
+            for (Duration pause = FIRST_PAUSE; ; pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE)) {
                 TailRounds.Round round = rounds.recent(since, cancellation);
                 if (round.isScanning()) {
                     leaderDueNanos = System.nanoTime() + patience.forLeader().toNanos();
@@ -125,10 +134,12 @@ public final class TailFetcher {
                 // When a tablet gets another leader in mid-scan, for a moment no server says that it is scanning.
                 boolean isBeingScanned = round.isScanning() || System.nanoTime() - leaderDueNanos < 0;
                 if (test.test(round)
+                        || round.unscannedBytes()
+                                > SCANNED_BYTES_A_SECOND * patience.forScan().toSeconds()
                         || hasWaited(round, startNanos, isBeingScanned ? patience.forScan() : patience.forLeader())) {
                     return round;
                 }
-                cancellation.pause(POLL);
+                cancellation.pause(pause);
             }
         }
 

@@ -1,5 +1,10 @@
 package io.minitable.query.fetch;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.cache.CacheBuilder;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -20,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +33,24 @@ import org.jspecify.annotations.Nullable;
  * use it.
  */
 final class TailPieces {
+    private static final int MAX_VERSIONS = 2;
+
     private final List<Piece> pieces = new ArrayList<>();
     private final TableSchema schema;
     private final int position;
     private final List<KeyRange> gaps;
-    private final Supplier<ColumnTail> latestTail;
+    private final Supplier<Versions> versions;
+
+    /** The tail that was last made of these pieces or of earlier ones. */
+    private final AtomicReference<@Nullable ColumnTail> lastMade;
+
+    /**
+     * The rows change only at a few timestamps, and nearly every query wants them as they are after the last or the one before.
+     *
+     * @param changes those at which a row came or went
+     * @param recent by the last of those that they have
+     */
+    private record Versions(NavigableSet<Long> changes, Map<Long, ColumnTail> recent) {}
 
     private record Piece(TailsReply reply, RangeSet<Key> keys) {}
 
@@ -59,9 +76,10 @@ final class TailPieces {
                 .map(gap -> new KeyRange(
                         gap.lowerEndpoint(), gap.hasUpperBound() ? gap.upperEndpoint() : KeyRange.ALL.end()))
                 .toList();
-        this.latestTail = earlier != null && earlier.keysByVersion().equals(keysByVersion())
-                ? earlier.latestTail
-                : Suppliers.memoize(() -> decodeAt(Long.MAX_VALUE));
+        this.lastMade = earlier == null ? new AtomicReference<>() : earlier.lastMade;
+        this.versions = earlier != null && earlier.keysByVersion().equals(keysByVersion())
+                ? earlier.versions
+                : Suppliers.memoize(this::findVersions);
     }
 
     private static Range<Key> asRange(KeyRange keys) {
@@ -102,14 +120,29 @@ final class TailPieces {
                 .reduce(ValueRange.EMPTY, ValueRange::union);
     }
 
+    /** For a timestamp at which it {@linkplain #holdsAt holds}. */
     ColumnTail tailAt(long timestamp) {
-        return rows().allMatch(row -> row.getCommitTimestamp() <= timestamp && row.getRemovedAt() <= timestamp)
-                ? latestTail.get()
-                : decodeAt(timestamp);
+        Versions known = versions.get();
+        return known.recent.computeIfAbsent(requireNonNull(known.changes.floor(timestamp)), _ -> decodeAt(timestamp));
     }
 
-    private Stream<TailRow> rows() {
-        return pieces.stream().flatMap(piece -> piece.reply.getRowsList().stream());
+    private Versions findVersions() {
+        long since = since();
+        NavigableSet<Long> changes = new TreeSet<>(List.of(Long.MIN_VALUE));
+        for (Piece piece : pieces) {
+            for (TailRow row : piece.reply.getRowsList()) {
+                if (Math.max(row.getCommitTimestamp(), row.getRemovedAt()) > since) {
+                    changes.addAll(List.of(row.getCommitTimestamp(), row.getRemovedAt()));
+                }
+            }
+        }
+        return new Versions(
+                changes,
+                CacheBuilder.newBuilder()
+                        .concurrencyLevel(1)
+                        .maximumSize(MAX_VERSIONS)
+                        .<Long, ColumnTail>build()
+                        .asMap());
     }
 
     private ColumnTail decodeAt(long timestamp) {
@@ -118,6 +151,9 @@ final class TailPieces {
                         piece.reply.getRowsList().stream().filter(row -> piece.keys.contains(Key.from(row.getKey()))))
                 .filter(row -> TailRows.existsAt(row, timestamp))
                 .toList();
-        return ColumnTail.of(schema, position, TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
+        ColumnTail tail =
+                ColumnTail.of(schema, position, TailRows.thinnedApart(rows, TailRows.MAX_BYTES), lastMade.get());
+        lastMade.set(tail);
+        return tail;
     }
 }

@@ -1,5 +1,8 @@
 package io.minitable.query.fetch;
 
+import io.minitable.protocol.TailRow;
+import java.util.function.BooleanSupplier;
+import java.util.HashMap;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.estimate.StoredColumn;
@@ -48,6 +51,7 @@ final class TailRounds {
 
     private final BiFunction<String, TailsRequest, CompletableFuture<TailsReply>> caller;
     private final Function<KeyRange, CompletableFuture<List<TabletRoute>>> locator;
+    private final BooleanSupplier mayNameRows;
     private final long tableId;
     private final TableSchema schema;
     private final int position;
@@ -78,18 +82,29 @@ final class TailRounds {
             return leaders.values().stream().anyMatch(TailsReply::getIsScanning);
         }
 
+        /** The most that any server has yet to scan. */
+        long unscannedBytes() {
+            return leaders.values().stream()
+                    .mapToLong(TailsReply::getUnscannedBytes)
+                    .max()
+                    .orElse(0);
+        }
+
         private boolean serves(long since, long askedNanos) {
             return wantedSince <= since && askedNanos - startedNanos <= REUSE_PER_SERVER.toNanos() * leaders.size();
         }
     }
 
+    /** {@code mayNameRows} says whether all servers know how to leave out the rows that a gateway has. */
     TailRounds(
             BiFunction<String, TailsRequest, CompletableFuture<TailsReply>> caller,
             Function<KeyRange, CompletableFuture<List<TabletRoute>>> locator,
+            BooleanSupplier mayNameRows,
             StoredColumn column,
             boolean wantsRows) {
         this.caller = caller;
         this.locator = locator;
+        this.mayNameRows = mayNameRows;
         this.tableId = column.table().id();
         this.schema = column.table().schema();
         this.position = column.position();
@@ -184,16 +199,43 @@ final class TailRounds {
                 .setMaxBytes(wantsRows ? share : 0)
                 .setKnownVersion(known.getVersion())
                 .setWantedSince(wantedSince)
+                .setKnownThrough(mayNameRows.getAsBoolean() ? known.getThrough() : 0)
                 .build();
         return caller.apply(server, request)
-                .thenApply(reply -> reply.getVersion() == known.getVersion()
-                        ? reply.toBuilder()
-                                .addAllRanges(known.getRangesList())
-                                .addAllRows(known.getRowsList())
-                                .build()
-                        : reply)
+                .thenCompose(reply -> completed(reply, known)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> caller.apply(
+                                server,
+                                request.toBuilder()
+                                        .clearKnownVersion()
+                                        .clearKnownThrough()
+                                        .build())))
                 .thenApply(reply -> Optional.of(Map.entry(server, reply))
                         .filter(_ -> reply.getRangesCount() > 0 || reply.getIsScanning()))
                 .exceptionally(_ -> Optional.empty());
+    }
+
+    /** The reply with what it has left to the known one. Empty if that lacks a row, as it does once a threshold has moved. */
+    private static Optional<TailsReply> completed(TailsReply reply, TailsReply known) {
+        if (reply.getVersion() == known.getVersion()) {
+            return Optional.of(known.toBuilder()
+                    .setThrough(reply.getThrough())
+                    .setSince(reply.getSince())
+                    .setLimits(reply.getLimits())
+                    .setIsScanning(reply.getIsScanning())
+                    .setUnscannedBytes(reply.getUnscannedBytes())
+                    .build());
+        }
+        Map<Long, TailRow> byId = HashMap.newHashMap(known.getRowsCount());
+        known.getRowsList().forEach(row -> byId.put(TailRows.id(row), row));
+        TailsReply.Builder whole = reply.toBuilder().clearKnownRows();
+        for (int i = 0; i < reply.getKnownRowsCount(); i++) {
+            TailRow row = byId.get(reply.getKnownRows(i));
+            if (row == null) {
+                return Optional.empty();
+            }
+            whole.addRows(row);
+        }
+        return Optional.of(whole.build());
     }
 }

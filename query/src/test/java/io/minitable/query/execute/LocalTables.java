@@ -397,7 +397,7 @@ final class LocalTables implements AutoCloseable {
                         .build());
             }
         });
-        return ColumnTail.of(schema, column.position(), TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
+        return ColumnTail.of(schema, column.position(), TailRows.thinnedApart(rows, TailRows.MAX_BYTES), null);
     }
 
     /** The rows of any plan, with no checks. */
@@ -467,7 +467,9 @@ final class LocalTables implements AutoCloseable {
                 query,
                 new SideRoom(maxSideBytes, new MemoryAccount(Long.MAX_VALUE)),
                 Map.of(),
-                read -> read instanceof Read.Virtual virtual ? query.virtualRows().apply(virtual) : feed(read, parts),
+                read -> read instanceof Read.Virtual virtual
+                        ? query.virtualRows().apply(virtual)
+                        : feed(read, parts),
                 _ -> {},
                 work -> work.apply(execution()));
         return execution -> Sides.feedFirstFit(execution, joined, plain, plan -> {

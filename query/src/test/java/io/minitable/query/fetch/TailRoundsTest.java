@@ -1,5 +1,9 @@
 package io.minitable.query.fetch;
 
+import java.util.function.Supplier;
+import io.minitable.estimate.ColumnTail;
+import io.minitable.rpc.TailRows;
+import io.minitable.protocol.TailRow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +44,7 @@ class TailRoundsTest {
     private final Map<KeyRange, Integer> leaders = new HashMap<>(Map.of(HALVES.getFirst(), 1, HALVES.getLast(), 2));
     private final List<KeyRange> lookups = new ArrayList<>();
     private final List<String> asked = new ArrayList<>();
-    private final TailRounds rounds = new TailRounds(this::ask, this::locate, COLUMN, true);
+    private final TailRounds rounds = new TailRounds(this::ask, this::locate, () -> true, COLUMN, true);
     private final Set<String> lateOnce = new HashSet<>();
     private long wantedSince = 100;
 
@@ -120,6 +124,7 @@ class TailRoundsTest {
                     return ask(server, request);
                 },
                 this::locate,
+                () -> true,
                 COLUMN,
                 true);
         var scans = new TailFetcher.Scans(0, PATIENCE, new Cancellation());
@@ -127,6 +132,76 @@ class TailRoundsTest {
         scans.await(COLUMN, changing);
 
         assertThat(scans.at(0).tails()).containsKey(COLUMN);
+    }
+
+    @Test
+    void noQueryWaitsForAScanThatCannotEndInTime() {
+        var replies = new AtomicInteger();
+        var huge = new TailRounds(
+                (_, _) -> completedFuture(TailsReply.newBuilder()
+                        .setVersion(replies.incrementAndGet())
+                        .setIsScanning(true)
+                        .setUnscannedBytes(10L << 30)
+                        .build()),
+                this::locate,
+                () -> true,
+                COLUMN,
+                true);
+        var scans = new TailFetcher.Scans(0, PATIENCE, new Cancellation());
+
+        scans.await(COLUMN, huge);
+
+        assertThat(scans.at(0).tails()).isEmpty();
+        assertThat(replies).hasValue(2);
+    }
+
+    @Test
+    void rowsThatAreOnlyNamedComeFromTheLastReplyOrAreAskedForAgain() {
+        List<TailRow> rows = new ArrayList<>(List.of(row(1), row(2)));
+        List<Integer> sent = new ArrayList<>();
+        leaders.put(HALVES.getLast(), 1);
+        var changing = new TailRounds(
+                (_, request) -> {
+                    TailsReply.Builder reply = TailsReply.newBuilder()
+                            .setVersion(rows.hashCode())
+                            .setThrough(10)
+                            .addRanges(Messages.of(KeyRange.ALL));
+                    for (TailRow row : rows) {
+                        if (row.getCommitTimestamp() <= request.getKnownThrough()) {
+                            reply.addKnownRows(TailRows.id(row));
+                        } else {
+                            reply.addRows(row);
+                        }
+                    }
+                    sent.add(reply.getRowsCount());
+                    return completedFuture(reply.build());
+                },
+                this::locate,
+                () -> true,
+                COLUMN,
+                true);
+        Supplier<ColumnTail> tail = () ->
+                changing.recent(--wantedSince, new Cancellation()).pieces().tailAt(10);
+
+        assertThat(tail.get().size()).isEqualTo(2);
+        rows.removeFirst();
+        ColumnTail shorter = tail.get();
+        assertThat(shorter.size()).isEqualTo(1);
+        rows.add(row(11));
+        assertThat(tail.get()).as("the tail before the newest row").isSameAs(shorter);
+        rows.add(row(3));
+        assertThat(tail.get().size()).isEqualTo(2);
+        assertThat(sent).containsExactly(2, 0, 1, 1, 3);
+    }
+
+    private static TailRow row(long id) {
+        return TailRow.newBuilder()
+                .setKey(Key.of(id).toByteString())
+                .setValue(SCHEMA.encode(List.of(id)))
+                .setCommitTimestamp(id)
+                .setSize((double) id)
+                .setPriority((double) id)
+                .build();
     }
 
     @ParameterizedTest
@@ -146,6 +221,7 @@ class TailRoundsTest {
                                         .setThrough(through.get())
                                         .build()),
                 this::locate,
+                () -> true,
                 COLUMN,
                 true);
         var scans = new TailFetcher.Scans(

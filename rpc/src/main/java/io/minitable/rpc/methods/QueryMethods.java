@@ -1,5 +1,8 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.TailsCopyRequest;
+import io.minitable.protocol.TailsCopy;
+import io.minitable.protocol.TailsKept;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.CancelQueryRequest;
@@ -29,6 +32,12 @@ public final class QueryMethods {
     /** The largest values of a column, for the bounds of sums. Every tablet server answers, for what it leads. */
     public static final Method<TailsRequest, TailsReply> TAILS =
             Method.bulk("tablet.tails", TailsRequest.parser(), TailsReply.parser());
+
+    public static final Method<TailsKept, Empty> TAILS_KEPT =
+            Method.bulk("tablet.tails_kept", TailsKept.parser(), Empty.parser());
+
+    public static final Method<TailsCopyRequest, TailsCopy> COPY_TAILS =
+            Method.bulk("tablet.copy_tails", TailsCopyRequest.parser(), TailsCopy.parser());
 
     /** How often a gateway renews the leases of its open queries. */
     public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);

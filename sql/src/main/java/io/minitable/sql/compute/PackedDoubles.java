@@ -30,7 +30,11 @@ public final class PackedDoubles extends AbstractList<Double> implements RandomA
 
     public static PackedDoubles ofCell(byte[] cell) {
         double[] values = new double[cell.length / Double.BYTES];
-        ByteBuffer.wrap(cell).position(1).order(ByteOrder.nativeOrder()).asDoubleBuffer().get(values);
+        ByteBuffer.wrap(cell)
+                .position(1)
+                .order(ByteOrder.nativeOrder())
+                .asDoubleBuffer()
+                .get(values);
         return new PackedDoubles(values);
     }
 

@@ -76,7 +76,9 @@ public final class Tablet {
 
     private ClockEra era;
     private Consumer<List<Change>> watcher = _ -> {};
-    private boolean isWatched;
+
+    /** Null if there is no watcher. */
+    private @Nullable KeyRange watchedKeys;
 
     /**
      * The outcome of one entry.
@@ -362,6 +364,7 @@ public final class Tablet {
         TabletProgress theirs = right.progress();
         Lineage own = Lineages.idleUntil(lineage(record, last), Math.max(last, command.getFloor()));
         record = right.merge(record, own, index, command.getBranchId());
+        watchedKeys = watchedKeys().orElse(null);
         range = Messages.range(record.getKeys());
         last = Math.max(last, theirs.getLast());
         unchangedSince = Math.max(unchangedSince, theirs.getUnchangedSince());
@@ -372,7 +375,6 @@ public final class Tablet {
         retries.absorb(memory.clients(), theirs.getRetryHorizon());
         outcomes.absorb(memory.outcomes());
         tail.beginAfter(theirs.getUnchangedSince());
-        unwatch();
     }
 
     private void seal(long index) {
@@ -489,26 +491,31 @@ public final class Tablet {
                 outcomes.cutAt(key),
                 tail.copy());
         child.watcher = watcher;
-        child.isWatched = isWatched;
+        child.watchedKeys = watchedKeys;
         return child;
     }
 
     /**
      * Hands all later changes to the watcher, in order, in place of the last one. It must be quick. The child of a split
-     * inherits it, and a merge ends it, so a watcher has seen every change to the keys of each tablet that has it.
+     * inherits it.
      */
     public void watch(Consumer<List<Change>> replacement) {
         watcher = replacement;
-        isWatched = true;
+        watchedKeys = range;
     }
 
     public void unwatch() {
         watcher = _ -> {};
-        isWatched = false;
+        watchedKeys = null;
     }
 
     public boolean isWatched() {
-        return isWatched;
+        return watchedKeys != null;
+    }
+
+    /** The keys of which the watcher has seen every change. Those are all the tablet's, but for any that it has absorbed since. */
+    public Optional<KeyRange> watchedKeys() {
+        return Optional.ofNullable(watchedKeys).flatMap(range::intersection);
     }
 
     public Consumer<List<Change>> watcher() {

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One scan of a tablet, kept current as that tablet's watcher. It is valid for each tablet that still has it as its watcher,
- * which after a split are both halves. For use on the loop, but for the tail.
+ * One scan of a tablet, or a copy of one, kept current as that tablet's watcher. It is valid for the watched keys of each tablet that
+ * still has it as its watcher, which after a split are both halves. For use on the loop, but for the tail.
  */
 final class FollowedScan implements Consumer<List<Change>> {
     /** What a change takes on the heap beside its key and rows. */
@@ -24,8 +24,8 @@ final class FollowedScan implements Consumer<List<Change>> {
     /** Belongs to the scanning thread until {@link #isScanned}, and then to the folding one. */
     final TabletTail tail;
 
-    /** The last change before the scan. It knows nothing of earlier moments. */
-    final long since;
+    /** The last change before the scan or the copy. It knows nothing of earlier moments. */
+    long since;
 
     /** The scan that this one replaces. It is followed too, until the watermarks have had time to pass {@link #since}. */
     @Nullable

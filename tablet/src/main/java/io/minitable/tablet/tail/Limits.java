@@ -1,5 +1,7 @@
 package io.minitable.tablet.tail;
 
+import io.minitable.protocol.TailsCopy;
+import io.minitable.core.Column;
 import io.minitable.core.ValueRange;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,20 @@ final class Limits {
         void remove(long keyHash) {
             isLoose |= value != null && witness == keyHash;
         }
+
+        TailsCopy.End copy() {
+            return TailsCopy.End.newBuilder()
+                    .setValue(new ValueRange(value, value).encode())
+                    .setWitness(witness)
+                    .setIsLoose(isLoose)
+                    .build();
+        }
+
+        void restore(Column column, TailsCopy.End copy) {
+            value = ValueRange.decode(column, copy.getValue()).low();
+            witness = copy.getWitness();
+            isLoose = copy.getIsLoose();
+        }
     }
 
     void offer(long keyHash, @Nullable Object value) {
@@ -50,6 +66,15 @@ final class Limits {
     void remove(long keyHash) {
         low.remove(keyHash);
         high.remove(keyHash);
+    }
+
+    TailsCopy.ColumnCopy.Builder copy() {
+        return TailsCopy.ColumnCopy.newBuilder().setLow(low.copy()).setHigh(high.copy());
+    }
+
+    void restore(Column column, TailsCopy.ColumnCopy copy) {
+        low.restore(column, copy.getLow());
+        high.restore(column, copy.getHigh());
     }
 
     ValueRange range() {

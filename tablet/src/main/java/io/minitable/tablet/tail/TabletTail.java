@@ -1,5 +1,7 @@
 package io.minitable.tablet.tail;
 
+import io.minitable.protocol.TailsCopy;
+import io.minitable.core.KeyRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -40,6 +42,9 @@ final class TabletTail {
     private final boolean needsKey;
     private final long maxBytes;
 
+    /** No change that it has is later. A commit's can be ahead of the tablet's own time. */
+    private long latestChange;
+
     /** Those of one column, for its rows of finite size and for the others. */
     private record Tails(Tail finite, Tail infinite, RemovedRows removed) {
         void offer(StoredRow row, long hash, Number value) {
@@ -69,13 +74,30 @@ final class TabletTail {
                         .setPriority(priority)
                         .setThreshold(threshold)
                         .build());
-                if (bytes > 2 * maxBytes) {
-                    thin();
-                }
+                thinIfFull();
             }
         }
 
-        private void thin() {
+        TailsCopy.Tail copy(KeyRange keys) {
+            TailsCopy.Tail.Builder copy = TailsCopy.Tail.newBuilder().setThreshold(threshold);
+            rows.forEach((key, row) -> {
+                if (keys.contains(key)) {
+                    copy.addRows(row);
+                }
+            });
+            return copy.build();
+        }
+
+        void restore(TailsCopy.Tail copy) {
+            threshold = copy.getThreshold();
+            copy.getRowsList().forEach(this::put);
+            thinIfFull();
+        }
+
+        private void thinIfFull() {
+            if (bytes <= 2 * maxBytes) {
+                return;
+            }
             List<TailRow> kept = TailRows.thinned(rows.values(), maxBytes);
             threshold = kept.getFirst().getThreshold();
             rows.clear();
@@ -126,9 +148,40 @@ final class TabletTail {
                 position -> tails.put(position, new Tails(new Tail(), new Tail(), new RemovedRows(this.maxBytes))));
     }
 
-    /** Blocks. */
-    void scan(TabletView view) {
-        try (RowCursor rows = view.rows(view.range(), HashBand.ALL)) {
+    /** What it has of these keys, without the rows that were removed. {@code since} is the time of their tablet's last change. */
+    TailsCopy copy(KeyRange keys, long since) {
+        TailsCopy.Builder copy = TailsCopy.newBuilder().setSince(Math.max(since, latestChange));
+        limits.forEach((position, ends) -> {
+            TailsCopy.ColumnCopy.Builder column = ends.copy().setPosition(position);
+            Tails both = tails.get(position);
+            if (both != null) {
+                column.setFinite(both.finite.copy(keys)).setInfinite(both.infinite.copy(keys));
+            }
+            copy.addColumns(column);
+        });
+        return copy.build();
+    }
+
+    /** Fills an empty one. Changes that the copy has already may be applied again, as long as all that followed them are too. */
+    void restore(TailsCopy copy) {
+        latestChange = copy.getSince();
+        for (TailsCopy.ColumnCopy column : copy.getColumnsList()) {
+            limits(column.getPosition()).restore(schema.columns().get(column.getPosition()), column);
+            Tails both = tails.get(column.getPosition());
+            if (both != null) {
+                both.finite.restore(column.getFinite());
+                both.infinite.restore(column.getInfinite());
+            }
+        }
+    }
+
+    long latestChange() {
+        return latestChange;
+    }
+
+    /** Adds the rows of keys that it has none of. Blocks. */
+    void scan(TabletView view, KeyRange keys) {
+        try (RowCursor rows = view.rows(keys, HashBand.ALL)) {
             for (StoredRow row = rows.next(); row != null; row = rows.next()) {
                 offer(row, row.key().hash());
             }
@@ -136,6 +189,7 @@ final class TabletTail {
     }
 
     void apply(Change change) {
+        latestChange = Math.max(latestChange, change.timestamp());
         tails.values().forEach(tail -> tail.remove(change));
         limits.values().forEach(ends -> ends.remove(change.hash()));
         if (change.after() != null) {

@@ -42,7 +42,13 @@ record TailReport(TailsReply.Builder reply, List<FollowedScan> loose) {
         if (reply.getVersion() != request.getKnownVersion()) {
             parts.forEach(part -> reply.addRanges(Messages.of(part.keys)));
             if (wantsRows) {
-                reply.addAllRows(thinned(parts, tail -> tail.rows(column), request.getMaxBytes()));
+                for (TailRow row : thinned(parts, tail -> tail.rows(column), request.getMaxBytes())) {
+                    if (request.getKnownThrough() > 0 && row.getCommitTimestamp() <= request.getKnownThrough()) {
+                        reply.addKnownRows(TailRows.id(row));
+                    } else {
+                        reply.addRows(row);
+                    }
+                }
                 reply.addAllRows(thinned(
                         parts, tail -> tail.removed(column).after(request.getWantedSince()), request.getMaxBytes()));
             }

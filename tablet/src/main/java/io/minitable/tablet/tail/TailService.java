@@ -1,5 +1,13 @@
 package io.minitable.tablet.tail;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TailsKept;
+import io.minitable.protocol.TailsCopyRequest;
+import io.minitable.protocol.TailsCopy;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.tablet.storage.Store;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
@@ -16,7 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers gateways' requests for tails and limits, and keeps those of a table current for a day after the last one. */
+/** Answers gateways' requests for tails and limits, and other replicas' for copies. It keeps a table's current for a day after the last request or announcement. */
 public final class TailService {
     private static final Duration INTERVAL = Duration.ofMillis(200);
     private static final Duration KEPT_FOR = Duration.ofDays(1);
@@ -24,52 +32,93 @@ public final class TailService {
 
     private final Environment environment;
     private final Replicas replicas;
+    private final TailCopies copies;
+    private final Store store;
     private final Worker scanner;
     private final Worker folder;
     private final Map<Long, Wanted> tables = new TreeMap<>();
     private int scans;
 
-    private record Wanted(TableTails tails, long askedAtNanos) {}
+    private static final class Wanted {
+        final TableTails tails;
+        long wantedAtNanos;
 
-    private TailService(Environment environment, Replicas replicas) {
+        /** Until when the other replicas are told of the tails. Only a gateway's request renews this, or servers would keep each other at it for ever. */
+        long announcedUntilNanos;
+
+        Wanted(TableTails tails, long nowNanos) {
+            this.tails = tails;
+            this.announcedUntilNanos = nowNanos;
+        }
+    }
+
+    private TailService(Environment environment, Cluster cluster, Replicas replicas, Store store) {
         this.environment = environment;
         this.replicas = replicas;
+        this.copies = new TailCopies(environment, cluster);
+        this.store = store;
         this.scanner = environment.newBackgroundWorker("tablet-tail-scan", MAX_SCANS);
         this.folder = environment.newWorker("tablet-tail", 1);
     }
 
     /** Starts serving, on the tablets' loop. */
-    public static void start(Environment environment, Replicas replicas) {
-        var service = new TailService(environment, replicas);
+    public static void start(Environment environment, Cluster cluster, Replicas replicas, Store store) {
+        var service = new TailService(environment, cluster, replicas, store);
         environment.rpc().serve(QueryMethods.TAILS, service::serve);
+        environment.rpc().serve(QueryMethods.TAILS_KEPT, service::hear);
+        environment.rpc().serve(QueryMethods.COPY_TAILS, service::copy);
         environment.loop().every(INTERVAL, service::maintain);
         replicas.onCommitsChange(service::noteCommits);
     }
 
+    private long now() {
+        return environment.loop().nanoTime();
+    }
+
     private CompletableFuture<TailsReply> serve(TailsRequest request) {
-        Wanted known = tables.get(request.getTableId());
-        TableTails tails;
-        if (known != null
-                && known.tails.schema().columns().size() >= request.getSchema().getColumnsCount()) {
-            tails = known.tails;
-        } else {
-            if (known != null) {
-                known.tails.close(replicasOf(request.getTableId()));
+        Wanted wanted = want(request.getTableId(), request.getSchema());
+        wanted.announcedUntilNanos = now() + KEPT_FOR.toNanos();
+        maintain(request.getTableId(), wanted.tails);
+        return wanted.tails.reply(request);
+    }
+
+    private CompletableFuture<Empty> hear(TailsKept announcement) {
+        want(announcement.getTableId(), announcement.getSchema()).tails.hearAnnouncement();
+        return completedFuture(Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<TailsCopy> copy(TailsCopyRequest request) {
+        Replica replica = replicas.serving(request.getTabletId());
+        Wanted wanted = replica == null ? null : tables.get(replica.tableId());
+        return replica == null || wanted == null
+                ? completedFuture(TailsCopy.getDefaultInstance())
+                : wanted.tails.copyOf(replica, request);
+    }
+
+    /** A table that has got more columns starts afresh. */
+    private Wanted want(long tableId, SchemaDescriptor schema) {
+        Wanted wanted = tables.get(tableId);
+        if (wanted == null || wanted.tails.schema().columns().size() < schema.getColumnsCount()) {
+            if (wanted != null) {
+                wanted.tails.close(replicasOf(tableId));
             }
-            tails = new TableTails(Messages.schema(request.getSchema()), folder, environment);
+            wanted = new Wanted(new TableTails(tableId, Messages.schema(schema), folder, copies, store), now());
+            tables.put(tableId, wanted);
         }
-        tables.put(request.getTableId(), new Wanted(tails, environment.loop().nanoTime()));
-        maintain(request.getTableId(), tails);
-        return tails.reply(request);
+        wanted.wantedAtNanos = now();
+        return wanted;
     }
 
     private void maintain() {
         new TreeMap<>(tables).forEach((tableId, wanted) -> {
-            if (environment.loop().nanoTime() - wanted.askedAtNanos > KEPT_FOR.toNanos()) {
+            if (now() - wanted.wantedAtNanos > KEPT_FOR.toNanos()) {
                 wanted.tails.close(replicasOf(tableId));
                 tables.remove(tableId);
-            } else {
-                maintain(tableId, wanted.tails);
+                return;
+            }
+            maintain(tableId, wanted.tails);
+            if (wanted.announcedUntilNanos - now() > 0) {
+                wanted.tails.announceIfDue();
             }
         });
     }
@@ -93,6 +142,7 @@ public final class TailService {
         tails.retain(replicasOf(tableId));
         tails.foldWhenIdle();
         tails.previewCommits();
+        tails.startCopies(this::maintain);
         if (scans < MAX_SCANS) {
             tails.scanNext(scanner).ifPresent(scan -> {
                 scans++;
