@@ -47,6 +47,9 @@ async function use(page, address) {
   await run('SELECT "<i>nothing</i>"');
   await page.locator("#answer").getByText('column "<i>nothing</i>" does not exist').waitFor();
 
+  await page.getByRole("button", { name: "Latest" }).click();
+  await page.locator("#panels tr", { hasText: 'FROM "<b>console</b>" GROUP BY 1' }).getByText("auto", { exact: true }).waitFor();
+
   assert.equal(await page.locator("b, i, img").count(), 0, "no stored text became markup");
   assert.deepEqual([strayRequests, errors], [[], []]);
 }

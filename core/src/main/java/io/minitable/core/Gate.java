@@ -25,6 +25,9 @@ public enum Gate {
     /** The replicas of a tablet copy its tails from each other, and send gateways only the rows that are new. */
     COPIED_TAILS(6),
 
+    /** Gateways ask each other for the rows of {@code minitable.panels}. */
+    PANEL_LISTS(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

@@ -1,5 +1,6 @@
 package io.minitable.gateway;
 
+import io.minitable.gateway.statement.PanelStatistics;
 import com.google.common.primitives.Ints;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -84,6 +85,7 @@ public final class GatewayRole implements Role {
                 new TemporaryTables(environment, cluster),
                 new KeyChecks(environment, cluster),
                 new SlowStatements(environment, open, gateways),
+                new PanelStatistics(environment, cluster, open, gateways),
                 meters,
                 security.adminPassword() != null);
         sessions = new SessionRegistry(services, new Login(services, security), settings);

@@ -40,7 +40,7 @@ final class CanonicalPlan {
         String name = "read_" + (readNames.size() + 1);
         readNames.put(read.name(), name);
         return switch (read) {
-            case Read.Virtual all -> new Read.Virtual(name, all.table(), all.positions());
+            case Read.Virtual all -> new Read.Virtual(name, all.table(), all.positions(), all.filter());
             case Read.Rows rows ->
                 new Read.Rows(
                         name,

@@ -76,6 +76,63 @@ class AutomaticRateTest {
     }
 
     @Test
+    void aJoinsKeysAreLookedUpOnlyOnceNoSampleWillDo() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE picked (id bigint PRIMARY KEY, lot int)",
+                "INSERT INTO picked SELECT n, n / 10 FROM generate_series(1::bigint, 3000) n");
+        String joined = "SELECT count(*) FROM numbers JOIN picked USING (id) WHERE lot ";
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT, "SET minitable.max_error = '30%'")) {
+            assertThat(rateOf(analyst, joined + ">= 0")).isEqualTo("10%");
+            assertThat(rateOf(analyst, joined + "= 7")).isEqualTo("off");
+            assertThat(analyst.number(joined + "= 7")).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void explainAnalyzeTellsWhatWasTriedAlsoOfARefusal() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
+            assertThat(triesOf(analyst, "SELECT kind + 17, count(*) FROM numbers GROUP BY 1"))
+                    .satisfiesExactly(
+                            line -> assertThat(line).startsWith("Tried the source, rejected: "),
+                            line -> assertThat(line).startsWith("Tried the 1% sample, rejected: no sample meets"),
+                            line -> assertThat(line).isEqualTo("Tried the 10% sample, accepted"));
+            assertThat(triesOf(analyst, "SELECT count(*) + 17 FROM numbers WHERE weight < 5"))
+                    .hasSize(4)
+                    .last()
+                    .asString()
+                    .startsWith("Refused: no sample meets");
+        }
+    }
+
+    private static List<String> triesOf(Analyst analyst, String sql) throws SQLException {
+        return analyst.run("EXPLAIN ANALYZE " + sql).stream()
+                .map(List::getFirst)
+                .filter(line -> line.matches("(Tried|Refused).*"))
+                .toList();
+    }
+
+    @Test
+    void panelsAreListedOnceForAllTheirConstantsAndGatewaysAndOnlyToTheirUserAndAdmins() throws SQLException {
+        String panel = "SELECT count(*) AS listed_panel FROM numbers WHERE weight < ";
+        String listing = """
+                SELECT query, usename, sample, rate, calls, refusals, errors, last_reason LIKE 'no sample meets%', mean_ms <= max_ms
+                FROM minitable.panels WHERE query LIKE '%listed_panel%'""";
+        cluster.execute("CREATE ROLE onlooker LOGIN");
+        try (Analyst one = new Analyst(cluster, 0, AUTO, PATIENT);
+                Analyst other = new Analyst(cluster, 1, AUTO, PATIENT);
+                Connection onlooker = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/minitable?user=onlooker".formatted(cluster.sqlPort()))) {
+            one.assertFails(panel + 5, "0A000", "no sample meets");
+            one.run(panel + 999);
+            other.run(panel + 500);
+
+            assertThat(cluster.query(listing))
+                    .containsExactly(List.of(panel + 500, "minitable", "auto", "10%", "3", "1", "0", "t", "t"));
+            assertThat(TestCluster.query(onlooker, listing)).isEmpty();
+        }
+    }
+
+    @Test
     void theSpreadOfTheValuesCountsAndNotOnlyTheirNumber() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
             String byKind = "SELECT kind, %s FROM numbers GROUP BY 1 ORDER BY 1 LIMIT 10";

@@ -1,5 +1,7 @@
 package io.minitable.gateway.catalog;
 
+import io.minitable.protocol.PanelCalls;
+import com.google.common.base.Strings;
 import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.statement.Rows;
@@ -11,7 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the sessions of all gateways are running, and ran slowly. Only an admin sees the statements of other users. */
+/** What the sessions of all gateways are running, ran slowly, and have asked of samples. Only an admin sees the statements of other users. */
 final class SessionTables {
     private static final double MICROS_PER_MILLI = 1e3;
 
@@ -35,7 +37,16 @@ final class SessionTables {
                             .filter(slow ->
                                     view.session().controls(slow.getSession().getUser()))
                             .map(SessionTables::slow)
-                            .toList()));
+                            .toList()),
+            SystemTable.of(
+                    Schema.MINITABLE.sqlName(),
+                    "panels",
+                    """
+          query text, usename name, sample text, rate text, calls int8, total_ms float8, mean_ms float8, max_ms float8,
+          last_call timestamptz, refusals int8, errors int8, last_reason text, last_failure timestamptz""",
+                    view -> Rows.map(
+                            view.services().panels().everywhere(view.session(), view.cancellation()),
+                            SessionTables::panel)));
 
     private SessionTables() {}
 
@@ -66,6 +77,23 @@ final class SessionTables {
                 session.getApplication(),
                 session.getGateway(),
                 session.getProcessId());
+    }
+
+    private static @Nullable Object[] panel(PanelCalls panel) {
+        return row(
+                panel.getText(),
+                panel.getUser(),
+                panel.getSample(),
+                Strings.emptyToNull(panel.getRate()),
+                panel.getCalls(),
+                panel.getTotalMicros() / MICROS_PER_MILLI,
+                panel.getTotalMicros() / MICROS_PER_MILLI / panel.getCalls(),
+                panel.getMaxMicros() / MICROS_PER_MILLI,
+                instant(panel.getCalledAt()),
+                panel.getRefusals(),
+                panel.getErrors(),
+                Strings.emptyToNull(panel.getReason()),
+                instant(panel.getFailedAt()));
     }
 
     private static @Nullable Instant instant(long micros) {

@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.core.SqlState;
+import io.minitable.core.MinitableException;
 import io.minitable.query.execute.QueryResult;
 import io.minitable.query.fetch.Trace;
 import io.minitable.sql.bind.BoundQuery;
@@ -11,14 +13,17 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The lines that {@code EXPLAIN ANALYZE} adds to a plan. It runs the query, and drops its rows. */
-final class Analysis {
+final class Analysis implements Trace {
     private static final double NANOS_PER_MILLI = 1e6;
+
+    private final Queue<String> events = new ConcurrentLinkedQueue<>();
+    private volatile boolean hasTriedRates;
 
     private Analysis() {}
 
     static List<String> of(BoundQuery query, StatementContext context) {
         context.awaitEarlierWrites(query);
-        Queue<Trace.Part> parts = new ConcurrentLinkedQueue<>();
+        var trace = new Analysis();
         List<String> lines = new ArrayList<>();
         long startNanos = System.nanoTime();
         long rows = 0;
@@ -26,17 +31,35 @@ final class Analysis {
                 .transaction()
                 .read(() -> context.services()
                         .queries()
-                        .open(query, context.queryContext().tracedBy(parts::add)))) {
+                        .open(query, context.queryContext().tracedBy(trace)))) {
             while (result.next() != null) {
                 context.cancellation().check();
                 rows++;
             }
-            parts.forEach(part -> lines.add(line(part)));
+            lines.addAll(trace.events);
             result.notices().forEach(notice -> lines.add("Notice: " + notice.message()));
+        } catch (MinitableException failure) {
+            // What an automatic rate has tried is most wanted when nothing would do.
+            if (!trace.hasTriedRates || !failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
+                throw failure;
+            }
+            lines.addAll(trace.events);
+            lines.add("Refused: " + failure.getMessage());
         }
         lines.add("Rows: " + rows);
         lines.add("Execution Time: " + millis(Duration.ofNanos(System.nanoTime() - startNanos)));
         return lines;
+    }
+
+    @Override
+    public void answered(Part part) {
+        events.add(line(part));
+    }
+
+    @Override
+    public void tried(String read, String outcome) {
+        hasTriedRates = true;
+        events.add("Tried " + read + ", " + outcome);
     }
 
     private static String line(Trace.Part part) {

@@ -133,6 +133,11 @@ public final class OpenSessions {
                 .build();
     }
 
+    /** That of the statement which the session is running. */
+    String textOf(SessionState state) {
+        return Objects.requireNonNull(byProcessId.get(state.processId())).work().statement().text();
+    }
+
     /** For the session's own thread. */
     SessionListing listing(SessionState state) {
         return listing(Objects.requireNonNull(byProcessId.get(state.processId())));

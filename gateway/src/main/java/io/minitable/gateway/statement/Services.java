@@ -26,5 +26,6 @@ public record Services(
         TemporaryTables temporaries,
         KeyChecks keyChecks,
         SlowStatements slowStatements,
+        PanelStatistics panels,
         GatewayMeters meters,
         boolean hasAdminPasswordFile) {}

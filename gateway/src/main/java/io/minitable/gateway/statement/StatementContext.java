@@ -362,6 +362,12 @@ public final class StatementContext {
     }
 
     private QueryResult start(BoundQuery query, ReadSettings reads) {
+        return reads.sample() != null && readsStoredTable(query)
+                ? services.panels().count(session, () -> startUncounted(query, reads))
+                : startUncounted(query, reads);
+    }
+
+    private QueryResult startUncounted(BoundQuery query, ReadSettings reads) {
         LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
         try {
             return services.queries().open(query, queryContext(rename.restrict(reads)));

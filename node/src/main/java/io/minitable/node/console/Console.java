@@ -35,6 +35,7 @@ public final class Console {
             "elements.js", "text/javascript",
             "charts.js", "text/javascript",
             "overview.js", "text/javascript",
+            "panels.js", "text/javascript",
             "query.js", "text/javascript");
 
     private final Overview overview;

@@ -1,5 +1,6 @@
 import { html, request } from "./elements.js";
 import { showOverview } from "./overview.js";
+import { listPanels } from "./panels.js";
 import { exampleQuery, runAtEachRate } from "./query.js";
 
 const REFRESH_MILLIS = 2000;
@@ -56,4 +57,16 @@ form.addEventListener("submit", async (event) => {
   button.disabled = false;
 });
 
+/** Every gateway sends its whole list, so this is done only on request. */
+async function showPanels(order) {
+  const elements = await listPanels(order).catch((error) => [html("p", { class: "bad" }, error.message)]);
+  document.getElementById("panels").replaceChildren(...elements);
+}
+
+document.getElementById("panel-order").addEventListener("submit", (event) => {
+  event.preventDefault();
+  showPanels(event.submitter.value);
+});
+
 refresh();
+showPanels("time");

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.core.Rate;
 import com.google.common.primitives.Ints;
 import io.minitable.estimate.Caveat;
 import io.minitable.estimate.Estimates;
@@ -240,6 +241,11 @@ final class Answer implements QueryResult {
         age = null;
         notices.set(0, freshness.notice(query.origins()));
         return Optional.of(notices.getFirst()).filter(_ -> freshness.isStale() && !isMarkedStale);
+    }
+
+    @Override
+    public Optional<Rate> rate() {
+        return Optional.of(query.origins()).filter(origins -> !origins.rates().isEmpty()).map(Origins::largestRate);
     }
 
     @Override

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses what one query reads under {@code minitable.sample = 'auto'}, and answers it. The first of these that will do is taken:
  *
  * <ol>
- *   <li>the source, if the query's keys narrow it to a few rows;
+ *   <li>the source, if the query's own conditions narrow its keys to a few rows;
  *   <li>each sample from the smallest up, if its answer has enough {@link Precision};
  *   <li>the source, if the user's limits allow it;
  *   <li>the largest sample as a <em>last resort</em>, if its answer's headline has enough.
@@ -58,7 +58,7 @@ final class AutomaticRate {
     /** Null until the source is found to be out of this query's reach. */
     private SourceBackoff.@Nullable Cause withoutSource;
 
-    private boolean hasTestedKeys;
+    private boolean hasFewKeys;
     private boolean hasAskedSource;
 
     /** What a choice asks of its gateway. */
@@ -69,8 +69,8 @@ final class AutomaticRate {
         /** The context has a fixed rate. */
         Answer sample(PanelQuery query, QueryContext context);
 
-        /** Fails with {@link ScanTooLarge} if the source would be refused, before any tablet is troubled. */
-        boolean isNarrow(QueryContext context);
+        /** See {@link ExactQuery#isNarrow}. */
+        boolean isNarrow(boolean mayLookUp, QueryContext context);
 
         /** An exact answer. It has a watermark unless the samples are stuck. */
         Answer source();
@@ -194,6 +194,15 @@ final class AutomaticRate {
     }
 
     private Outcome read(Rate rate, boolean isLastResort) {
+        Outcome outcome = readAndJudge(rate, isLastResort);
+        context.trace()
+                .tried(
+                        "the " + rate + " sample",
+                        outcome instanceof Rejected rejected ? "rejected: " + rejected.refusal.getMessage() : "accepted");
+        return outcome;
+    }
+
+    private Outcome readAndJudge(Rate rate, boolean isLastResort) {
         Answer answer = null;
         try {
             answer = reads.sample(
@@ -261,23 +270,24 @@ final class AutomaticRate {
         return new Accepted(answer);
     }
 
+    /** The keys that a join names are looked up only once no sample will do, since that is an exact query of its own. */
     private boolean isNarrow() {
-        hasTestedKeys = true;
-        return unlessRefused(_ -> areKeysFew()).orElse(false);
+        hasFewKeys = unlessRefused(_ -> areKeysFew(auto.isSaved())).orElse(false);
+        return hasFewKeys;
     }
 
     /** The test may have to ask the tablet servers. If they are busy, a panel that a sample could answer does not wait for them. */
-    private boolean areKeysFew() {
+    private boolean areKeysFew(boolean mayLookUp) {
         MinitableException late = SqlState.OVERLOADED.error("the source has not counted the query's keys in time");
         try {
             return auto.isSaved()
-                    ? reads.isNarrow(context)
+                    ? reads.isNarrow(mayLookUp, context)
                     : context.cancellation()
                             .within(
                                     WatermarkChoice.patienceOf(context.settings())
                                             .dividedBy(2),
                                     late,
-                                    hurried -> reads.isNarrow(context.cancelledBy(hurried)));
+                                    hurried -> reads.isNarrow(mayLookUp, context.cancelledBy(hurried)));
         } catch (MinitableException failure) {
             if (!failure.equals(late)) {
                 throw failure;
@@ -288,19 +298,21 @@ final class AutomaticRate {
 
     private Optional<Answer> readSource() {
         return unlessRefused(attempt -> {
-            if (!hasTestedKeys && lastAnswerer() == Answerer.SAMPLES) {
-                boolean _ = areKeysFew();
+            if (!hasFewKeys && lastAnswerer() == Answerer.SAMPLES) {
+                hasFewKeys = areKeysFew(true);
             }
             hasAskedSource = true;
             attempt.beginsToScan();
             Answer answer = reads.source();
             attempt.succeeded();
+            context.trace().tried("the source", "accepted");
             return answer;
         });
     }
 
-    private Optional<Answer> fromSource(Answerer answerer) {
+    private Optional<Answer> fromSource(Answerer expected) {
         Optional<Answer> answer = readSource();
+        Answerer answerer = hasFewKeys ? Answerer.FEW_KEYS : expected;
         Rate next = answerer == Answerer.FEW_KEYS ? rates.getFirst() : rates.getLast();
         answer.ifPresent(_ -> keep(memory, new Choice(next, answerer)));
         return answer;
@@ -329,6 +341,7 @@ final class AutomaticRate {
             }
             SourceBackoff.Cause cause = isSlow ? SourceBackoff.Cause.TOO_SLOW : SourceBackoff.Cause.NOT_ALLOWED;
             withoutSource = cause;
+            context.trace().tried("the source", "rejected: " + failure.getMessage());
             if (mayLearn()) {
                 // A table does not shrink soon, and a sample may well stand in for its figures meanwhile.
                 boolean isLasting = !isSlow && !gauged.get().gauges().isEmpty();

@@ -62,8 +62,8 @@ record AutomaticReads(QueryServices services, PanelQuery written, List<Table.Sto
     }
 
     @Override
-    public boolean isNarrow(QueryContext hurried) {
-        return new ExactQuery(services, written.bound()).isNarrow(sampledIds(), hurried);
+    public boolean isNarrow(boolean mayLookUp, QueryContext hurried) {
+        return new ExactQuery(services, written.bound()).isNarrow(sampledIds(), mayLookUp, hurried);
     }
 
     @Override

@@ -72,12 +72,15 @@ final class ExactQuery {
     /**
      * Whether the query's keys narrow each of these tables to a few rows. If they do not, and the read would be refused as too large, it fails
      * with {@link ScanTooLarge}.
+     *
+     * @param mayLookUp whether it may read other tables for the keys that joins name. Without that, such a query is never refused here
      */
-    boolean isNarrow(List<Long> tableIds, QueryContext context) {
+    boolean isNarrow(List<Long> tableIds, boolean mayLookUp, QueryContext context) {
+        boolean lacksKeys = !mayLookUp && lookups.get().readsTables();
         List<Read> reads = services
                 .preparer()
                 .prepareAnew(bound, context.at(null), false)
-                .within(cheapKeys(services.vainLookups(), context))
+                .within(lacksKeys ? lookups.get().keys(new KeyLookups.Effort((_, _) -> false, null), context.withoutSnapshot()) : cheapKeys(services.vainLookups(), context))
                 .plan(0L)
                 .reads()
                 .stream()
@@ -91,7 +94,7 @@ final class ExactQuery {
         var surelyWide = surelyWide(context);
         boolean isNarrow = reads.stream()
                 .allMatch(read -> services.source().isNarrow(read, NARROW_ROWS, surelyWide, context.cancellation()));
-        if (!isNarrow && !context.settings().allowLargeScans()) {
+        if (!isNarrow && !lacksKeys && !context.settings().allowLargeScans()) {
             reads.forEach(read -> services.source().requireScannable(read, context.cancellation()));
         }
         return isNarrow;

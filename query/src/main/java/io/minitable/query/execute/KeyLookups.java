@@ -84,7 +84,8 @@ final class KeyLookups {
         }
     }
 
-    private boolean readsTables() {
+    /** Whether some lookup reads a stored table. */
+    boolean readsTables() {
         return mayNarrow
                 && new WantedKeys(query)
                         .lookups().stream()

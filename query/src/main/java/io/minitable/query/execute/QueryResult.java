@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.core.Rate;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,6 +19,9 @@ public interface QueryResult extends AutoCloseable {
 
     /** The watermark, if the query read a sample. */
     OptionalLong watermark();
+
+    /** That of the largest sample that it read, other than a dimension. Empty if it read only the source. */
+    Optional<Rate> rate();
 
     /** The next row, in the Java forms of {@code io.minitable.types.value}, or null after the last. */
     @Nullable

@@ -2,7 +2,7 @@ package io.minitable.query.fetch;
 
 import java.time.Duration;
 
-/** Hears of each answer that a shard or a tablet gives to one query, for {@code EXPLAIN ANALYZE}. Any thread may call it. */
+/** Hears of each answer that a shard or a tablet gives to one query, and of each read that an automatic rate tries, for {@code EXPLAIN ANALYZE}. Any thread may call it. */
 public interface Trace {
     Trace NONE = _ -> {};
 
@@ -15,4 +15,10 @@ public interface Trace {
     record Part(String read, String place, String server, long rows, Duration time, boolean isReused) {}
 
     void answered(Part part);
+
+    /**
+     * @param read such as {@code the 1% sample}
+     * @param outcome such as {@code accepted}
+     */
+    default void tried(String read, String outcome) {}
 }

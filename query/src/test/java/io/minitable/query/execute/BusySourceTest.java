@@ -25,7 +25,7 @@ class BusySourceTest extends OnCrawlTables {
         }
 
         @Override
-        public boolean isNarrow(QueryContext context) {
+        public boolean isNarrow(boolean mayLookUp, QueryContext context) {
             context.cancellation().pause(Duration.ofMinutes(1));
             return true;
         }

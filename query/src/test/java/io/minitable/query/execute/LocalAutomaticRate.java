@@ -54,7 +54,7 @@ record LocalAutomaticRate(
     }
 
     @Override
-    public boolean isNarrow(QueryContext context) {
+    public boolean isNarrow(boolean mayLookUp, QueryContext context) {
         return false;
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.PanelList;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ListSessionsRequest;
 import io.minitable.protocol.RecentHistogramList;
@@ -18,6 +19,9 @@ public final class GatewayMethods {
 
     public static final Method<Empty, SlowStatementList> LIST_SLOW_STATEMENTS =
             Method.live("gateway.list_slow_statements", Empty.parser(), SlowStatementList.parser());
+
+    public static final Method<ListSessionsRequest, PanelList> LIST_PANELS =
+            Method.bulk("gateway.list_panels", ListSessionsRequest.parser(), PanelList.parser());
 
     public static final Method<Empty, RecentHistogramList> RECENT_HISTOGRAMS =
             Method.live("gateway.recent_histograms", Empty.parser(), RecentHistogramList.parser());
