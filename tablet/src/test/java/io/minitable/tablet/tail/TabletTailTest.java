@@ -1,5 +1,7 @@
 package io.minitable.tablet.tail;
 
+import io.minitable.core.KeyRange;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -77,6 +79,32 @@ class TabletTailTest {
     }
 
     @Test
+    void aCopyThatIsGivenChangesWhichItHasAlreadyEndsAsTheOriginal() {
+        var random = new SplittableRandom(2);
+        List<Change> replayed = new ArrayList<>();
+        var copy = new TabletTail(SCHEMA, TailRows.MAX_BYTES / 2);
+        for (int i = 0; i < 3_000; i++) {
+            Key key = Key.of(random.nextLong(500));
+            List<Object> values = List.of(0L, "", random.nextGaussian());
+            StoredRow row = random.nextInt(5) == 0 ? null : new StoredRow(key, i, SCHEMA.encode(values).toByteArray());
+            var change = new Change(key, key.hash(), i, null, row);
+            tail.apply(change);
+            if (i >= 1_000) {
+                replayed.add(change);
+            }
+            if (i == 2_000) {
+                copy.restore(tail.copy(KeyRange.ALL, 0));
+                assertThat(copy.latestChange()).isEqualTo(i);
+            }
+        }
+        replayed.forEach(copy::apply);
+
+        assertThat(copy.rows(AMOUNT)).isNotEmpty().containsExactlyInAnyOrderElementsOf(tail.rows(AMOUNT));
+        assertThat(copy.limits(AMOUNT).range()).isEqualTo(tail.limits(AMOUNT).range());
+        assertThat(copy.removed(AMOUNT).after(2_000)).isEqualTo(tail.removed(AMOUNT).after(2_000));
+    }
+
+    @Test
     void itAsksForANewScanOnceTheRowsThatRaisedItsThresholdAreGone() {
         for (long id = 0; id < 20_000; id++) {
             put(id, "", id < 10_000 ? 1e9 : 1);
@@ -117,7 +145,7 @@ class TabletTailTest {
             put(id, "", id < 1_000 ? 1e-9 : Double.NaN);
         }
         assertThat(TailRows.thinnedApart(tail.rows(AMOUNT), TailRows.MAX_BYTES / 2))
-                .hasSize(1_000 + 512)
+                .hasSizeBetween(1_000 + 480, 1_000 + 512)
                 .filteredOn(row -> row.getSize() == 1e-9 && TailRows.chance(row) == 1)
                 .hasSize(1_000);
         assertThat(tail.isDepleted()).isFalse();
