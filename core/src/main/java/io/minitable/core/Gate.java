@@ -22,6 +22,7 @@ public enum Gate {
 
     /** Shards send the difference from a watermark that the gateway names. */
     DIFFERENCES(6),
+
     /** The replicas of a tablet copy its tails from each other, and send gateways only the rows that are new. */
     COPIED_TAILS(6),
 

@@ -1,17 +1,17 @@
 package io.minitable.estimate;
 
-import java.util.Objects;
-import java.util.HashMap;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailRow;
 import io.minitable.rpc.TailRows;
 import io.minitable.sql.generated.GeneratedColumns;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

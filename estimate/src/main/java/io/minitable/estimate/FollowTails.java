@@ -1,10 +1,10 @@
 package io.minitable.estimate;
 
-import io.minitable.sql.compute.PackedDoubles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.minitable.core.Sampling;
+import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;

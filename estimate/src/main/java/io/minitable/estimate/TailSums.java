@@ -1,8 +1,7 @@
 package io.minitable.estimate;
 
-import org.jspecify.annotations.Nullable;
-import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.estimate.statistics.GroupTail;
+import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums over the lists of a group's values and weights in the tail. Each value is multiplied by the sign, and counts by how far it then exceeds the

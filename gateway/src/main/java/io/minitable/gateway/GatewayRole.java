@@ -1,6 +1,5 @@
 package io.minitable.gateway;
 
-import io.minitable.gateway.statement.PanelStatistics;
 import com.google.common.primitives.Ints;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -17,6 +16,7 @@ import io.minitable.gateway.statement.GatewayMeters;
 import io.minitable.gateway.statement.KeyChecks;
 import io.minitable.gateway.statement.KeyLocks;
 import io.minitable.gateway.statement.OpenSessions;
+import io.minitable.gateway.statement.PanelStatistics;
 import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SlowStatements;

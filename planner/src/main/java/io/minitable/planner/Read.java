@@ -1,9 +1,9 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public sealed interface Read {
             Table.Virtual table,
             List<Integer> positions,
             @Nullable Filter filter) implements Read {
-        /** @param columns all those of the table, as the condition names them */
+        /** A condition on all the columns of the table, under these names. */
         public record Filter(List<Scalar.Variable> columns, Scalar condition) {}
     }
 

@@ -1,9 +1,9 @@
 package io.minitable.planner;
 
-import io.minitable.estimate.TailScan;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.estimate.Probe;
+import io.minitable.estimate.TailScan;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;

@@ -1,14 +1,14 @@
 package io.minitable.acceptance.queries;
 
-import io.minitable.node.local.LocalNode;
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;

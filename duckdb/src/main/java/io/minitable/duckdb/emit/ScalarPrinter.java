@@ -1,9 +1,9 @@
 package io.minitable.duckdb.emit;
 
-import io.minitable.sql.compute.PackedDoubles;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.SqlState;
+import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Casts;
 import io.minitable.sql.function.FunctionKind;

@@ -1,11 +1,11 @@
 package io.minitable.estimate.statistics;
 
-import java.util.stream.IntStream;
-import java.util.stream.DoubleStream;
 import static java.util.Comparator.comparingDouble;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

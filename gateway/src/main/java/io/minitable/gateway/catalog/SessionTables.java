@@ -1,11 +1,11 @@
 package io.minitable.gateway.catalog;
 
-import io.minitable.protocol.PanelCalls;
-import com.google.common.base.Strings;
 import static io.minitable.gateway.statement.Rows.row;
 
+import com.google.common.base.Strings;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
+import io.minitable.protocol.PanelCalls;
 import io.minitable.protocol.SessionListing;
 import io.minitable.protocol.SlowStatement;
 import java.time.Instant;

@@ -1,7 +1,7 @@
 package io.minitable.gateway.statement;
 
-import io.minitable.core.SqlState;
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.query.execute.QueryResult;
 import io.minitable.query.fetch.Trace;
 import io.minitable.sql.bind.BoundQuery;

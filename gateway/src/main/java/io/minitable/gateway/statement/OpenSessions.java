@@ -135,7 +135,10 @@ public final class OpenSessions {
 
     /** That of the statement which the session is running. */
     String textOf(SessionState state) {
-        return Objects.requireNonNull(byProcessId.get(state.processId())).work().statement().text();
+        return Objects.requireNonNull(byProcessId.get(state.processId()))
+                .work()
+                .statement()
+                .text();
     }
 
     /** For the session's own thread. */

@@ -104,8 +104,13 @@ public final class PanelStatistics {
         for (int i = 0; i < text.length(); i++) {
             char next = text.charAt(i);
             isInString ^= next == '\'';
-            isInName = !isInString && (Character.isLetter(next) || next == '_' || (isInName && Character.isDigit(next)));
-            if (isInName || !(isInString || Character.isDigit(next) || Character.isWhitespace(next) || "'.,".indexOf(next) >= 0)) {
+            isInName =
+                    !isInString && (Character.isLetter(next) || next == '_' || (isInName && Character.isDigit(next)));
+            if (isInName
+                    || !(isInString
+                            || Character.isDigit(next)
+                            || Character.isWhitespace(next)
+                            || "'.,".indexOf(next) >= 0)) {
                 hash = (hash ^ next) * HASH_PRIME;
             }
         }
@@ -137,8 +142,8 @@ public final class PanelStatistics {
                 ? asker.replies(cancellation.await(gateways.askAll(GatewayMethods.LIST_PANELS, request)))
                 : List.of(list(user));
         Map<Key, PanelCalls> all = new LinkedHashMap<>();
-        lists.forEach(list ->
-                list.getPanelsList().forEach(panel -> all.merge(Key.of(panel), panel, PanelStatistics::sum)));
+        lists.forEach(
+                list -> list.getPanelsList().forEach(panel -> all.merge(Key.of(panel), panel, PanelStatistics::sum)));
         return List.copyOf(all.values());
     }
 

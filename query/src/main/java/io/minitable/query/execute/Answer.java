@@ -1,7 +1,7 @@
 package io.minitable.query.execute;
 
-import io.minitable.core.Rate;
 import com.google.common.primitives.Ints;
+import io.minitable.core.Rate;
 import io.minitable.estimate.Caveat;
 import io.minitable.estimate.Estimates;
 import io.minitable.estimate.KeySurvey.Verdict;
@@ -245,7 +245,9 @@ final class Answer implements QueryResult {
 
     @Override
     public Optional<Rate> rate() {
-        return Optional.of(query.origins()).filter(origins -> !origins.rates().isEmpty()).map(Origins::largestRate);
+        return Optional.of(query.origins())
+                .filter(origins -> !origins.rates().isEmpty())
+                .map(Origins::largestRate);
     }
 
     @Override

@@ -198,7 +198,9 @@ final class AutomaticRate {
         context.trace()
                 .tried(
                         "the " + rate + " sample",
-                        outcome instanceof Rejected rejected ? "rejected: " + rejected.refusal.getMessage() : "accepted");
+                        outcome instanceof Rejected rejected
+                                ? "rejected: " + rejected.refusal.getMessage()
+                                : "accepted");
         return outcome;
     }
 

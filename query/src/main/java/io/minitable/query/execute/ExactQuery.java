@@ -80,7 +80,11 @@ final class ExactQuery {
         List<Read> reads = services
                 .preparer()
                 .prepareAnew(bound, context.at(null), false)
-                .within(lacksKeys ? lookups.get().keys(new KeyLookups.Effort((_, _) -> false, null), context.withoutSnapshot()) : cheapKeys(services.vainLookups(), context))
+                .within(
+                        lacksKeys
+                                ? lookups.get()
+                                        .keys(new KeyLookups.Effort((_, _) -> false, null), context.withoutSnapshot())
+                                : cheapKeys(services.vainLookups(), context))
                 .plan(0L)
                 .reads()
                 .stream()

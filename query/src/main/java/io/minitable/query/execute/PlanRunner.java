@@ -1,12 +1,12 @@
 package io.minitable.query.execute;
 
-import io.minitable.estimate.SourceExtremes;
-import com.google.common.base.Ticker;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import io.minitable.core.Sample;
 import io.minitable.core.Settings;
 import io.minitable.estimate.KeySurvey.Verdict;
+import io.minitable.estimate.SourceExtremes;
 import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Plan;
 import io.minitable.planner.Read;

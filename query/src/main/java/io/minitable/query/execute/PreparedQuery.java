@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import io.minitable.query.fetch.Feed;
 import static java.util.stream.Collectors.toSet;
 
 import io.minitable.core.MinitableException;
@@ -17,6 +16,7 @@ import io.minitable.planner.Origin;
 import io.minitable.planner.Plan;
 import io.minitable.planner.Read;
 import io.minitable.planner.Side;
+import io.minitable.query.fetch.Feed;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;

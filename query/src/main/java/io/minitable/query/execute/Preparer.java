@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import java.util.Objects;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.estimate.Findings;
@@ -10,6 +9,7 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -1,24 +1,23 @@
 package io.minitable.query.execute;
 
-import java.util.Collection;
-import io.minitable.estimate.StoredColumn;
-import io.minitable.estimate.ColumnTail;
-import io.minitable.estimate.TailScan;
-import io.minitable.estimate.SourceExtremes;
-import com.google.common.base.Ticker;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.estimate.ColumnTail;
 import io.minitable.estimate.Findings;
 import io.minitable.estimate.KeySurvey;
 import io.minitable.estimate.KeySurvey.Verdict;
 import io.minitable.estimate.LoneGroups;
+import io.minitable.estimate.SourceExtremes;
+import io.minitable.estimate.StoredColumn;
 import io.minitable.estimate.Survey;
+import io.minitable.estimate.TailScan;
 import io.minitable.estimate.statistics.Histogram;
 import io.minitable.planner.Origin;
 import io.minitable.planner.Plan;
@@ -36,6 +35,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,16 +1,16 @@
 package io.minitable.query.fetch;
 
-import com.google.common.collect.Comparators;
-import io.minitable.rpc.cluster.Cluster;
-import io.minitable.core.Gate;
-import io.minitable.estimate.SourceExtremes;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import io.minitable.client.MinitableClient;
+import io.minitable.core.Gate;
 import io.minitable.estimate.ColumnLimits;
 import io.minitable.estimate.ColumnTail;
 import io.minitable.estimate.Inquiry;
+import io.minitable.estimate.SourceExtremes;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;

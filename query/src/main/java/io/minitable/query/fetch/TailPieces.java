@@ -1,11 +1,9 @@
 package io.minitable.query.fetch;
 
 import static java.util.Objects.requireNonNull;
-import com.google.common.cache.CacheBuilder;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.TreeSet;
-import java.util.NavigableSet;
+
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -24,6 +22,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -17,6 +17,8 @@ public interface Trace {
     void answered(Part part);
 
     /**
+     * Notes what has come of one read.
+     *
      * @param read such as {@code the 1% sample}
      * @param outcome such as {@code accepted}
      */

@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import io.minitable.estimate.SourceExtremes;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -31,6 +30,7 @@ import io.minitable.estimate.Findings;
 import io.minitable.estimate.GaugedQuery;
 import io.minitable.estimate.Inquiry;
 import io.minitable.estimate.SitePlanner;
+import io.minitable.estimate.SourceExtremes;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Plan;

@@ -1,9 +1,5 @@
 package io.minitable.query.fetch;
 
-import java.util.function.Supplier;
-import io.minitable.estimate.ColumnTail;
-import io.minitable.rpc.TailRows;
-import io.minitable.protocol.TailRow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,12 +8,15 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
+import io.minitable.estimate.ColumnTail;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.TailRow;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.TailRows;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

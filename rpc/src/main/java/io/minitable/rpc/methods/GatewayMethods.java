@@ -1,8 +1,8 @@
 package io.minitable.rpc.methods;
 
-import io.minitable.protocol.PanelList;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ListSessionsRequest;
+import io.minitable.protocol.PanelList;
 import io.minitable.protocol.RecentHistogramList;
 import io.minitable.protocol.SessionList;
 import io.minitable.protocol.SlowStatementList;

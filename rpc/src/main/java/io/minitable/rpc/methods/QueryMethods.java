@@ -1,8 +1,5 @@
 package io.minitable.rpc.methods;
 
-import io.minitable.protocol.TailsCopyRequest;
-import io.minitable.protocol.TailsCopy;
-import io.minitable.protocol.TailsKept;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.CancelQueryRequest;
@@ -12,6 +9,9 @@ import io.minitable.protocol.QueryLeases;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.TabletQueryRequest;
+import io.minitable.protocol.TailsCopy;
+import io.minitable.protocol.TailsCopyRequest;
+import io.minitable.protocol.TailsKept;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Method;

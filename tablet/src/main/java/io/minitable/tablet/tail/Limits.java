@@ -1,8 +1,8 @@
 package io.minitable.tablet.tail;
 
-import io.minitable.protocol.TailsCopy;
 import io.minitable.core.Column;
 import io.minitable.core.ValueRange;
+import io.minitable.protocol.TailsCopy;
 import org.jspecify.annotations.Nullable;
 
 /**

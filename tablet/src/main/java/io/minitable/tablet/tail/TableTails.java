@@ -1,24 +1,20 @@
 package io.minitable.tablet.tail;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.stream.Stream;
-import io.minitable.rpc.Messages;
-import io.minitable.protocol.TailsCopyRequest;
-import io.minitable.protocol.TailsCopy;
-import io.micrometer.core.instrument.Counter;
-import io.minitable.core.KeyRange;
-import io.minitable.core.HashBand;
-import io.minitable.tablet.storage.Store;
-import io.minitable.tablet.state.Rows;
-import io.minitable.tablet.storage.Span;
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
+import io.micrometer.core.instrument.Counter;
+import io.minitable.core.HashBand;
+import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.TailsCopy;
+import io.minitable.protocol.TailsCopyRequest;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.api.TabletView;
@@ -26,6 +22,9 @@ import io.minitable.tablet.pin.ReadKeys;
 import io.minitable.tablet.replica.PartTimes;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.state.CommitPart;
+import io.minitable.tablet.state.Rows;
+import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Follows this node's replicas of one table, and reports on those that lead. For use on the loop. */
 final class TableTails {

@@ -1,7 +1,5 @@
 package io.minitable.tablet.tail;
 
-import io.minitable.protocol.TailsCopy;
-import io.minitable.core.KeyRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,10 +7,12 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
 import io.minitable.core.ValueRange;
 import io.minitable.protocol.TailRow;
+import io.minitable.protocol.TailsCopy;
 import io.minitable.rpc.TailRows;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.api.Change;

@@ -1,23 +1,24 @@
 package io.minitable.tablet.tail;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.minitable.core.KeyRange;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.SchemaDescriptor;
-import io.minitable.protocol.TailsKept;
-import io.minitable.protocol.TailsCopyRequest;
 import io.minitable.protocol.TailsCopy;
-import io.minitable.rpc.cluster.Cluster;
-import io.minitable.tablet.storage.Store;
-import io.minitable.core.KeyRange;
+import io.minitable.protocol.TailsCopyRequest;
+import io.minitable.protocol.TailsKept;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.tablet.replica.PartTimes;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

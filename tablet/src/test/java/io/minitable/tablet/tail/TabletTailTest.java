@@ -1,18 +1,18 @@
 package io.minitable.tablet.tail;
 
-import io.minitable.core.KeyRange;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailRow;
 import io.minitable.rpc.TailRows;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -86,7 +86,9 @@ class TabletTailTest {
         for (int i = 0; i < 3_000; i++) {
             Key key = Key.of(random.nextLong(500));
             List<Object> values = List.of(0L, "", random.nextGaussian());
-            StoredRow row = random.nextInt(5) == 0 ? null : new StoredRow(key, i, SCHEMA.encode(values).toByteArray());
+            StoredRow row = random.nextInt(5) == 0
+                    ? null
+                    : new StoredRow(key, i, SCHEMA.encode(values).toByteArray());
             var change = new Change(key, key.hash(), i, null, row);
             tail.apply(change);
             if (i >= 1_000) {
@@ -101,7 +103,8 @@ class TabletTailTest {
 
         assertThat(copy.rows(AMOUNT)).isNotEmpty().containsExactlyInAnyOrderElementsOf(tail.rows(AMOUNT));
         assertThat(copy.limits(AMOUNT).range()).isEqualTo(tail.limits(AMOUNT).range());
-        assertThat(copy.removed(AMOUNT).after(2_000)).isEqualTo(tail.removed(AMOUNT).after(2_000));
+        assertThat(copy.removed(AMOUNT).after(2_000))
+                .isEqualTo(tail.removed(AMOUNT).after(2_000));
     }
 
     @Test

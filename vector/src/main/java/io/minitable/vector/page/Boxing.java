@@ -1,12 +1,12 @@
 package io.minitable.vector.page;
 
-import io.minitable.sql.compute.PackedDoubles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.core.Cells;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Micros;
 import io.minitable.core.json.Json;
+import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.types.SqlType;
 import io.minitable.types.batch.EngineInterval;
 import io.minitable.types.value.Interval;

@@ -1,10 +1,10 @@
 package io.minitable.vector.relational;
 
-import io.minitable.sql.compute.PackedDoubles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
 import com.google.common.math.StatsAccumulator;
+import io.minitable.sql.compute.PackedDoubles;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
