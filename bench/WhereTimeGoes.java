@@ -46,12 +46,12 @@ public final class WhereTimeGoes {
 
     record Served(double took, double admitted, double begun, double work) {}
 
-    record Ask(long id, long shard, String server, String rate, double start, double end, double age, boolean isAnswered) {}
+    record Ask(long id, long shard, String server, String rate, long watermark, double start, double end, double age, boolean isAnswered) {}
 
     record Answer(String server, double took, Map<Part, Double> parts) {}
 
     /** The answers of all shards to one request, quickest first. */
-    record Round(double start, double age, List<Answer> answers) {
+    record Round(double start, long watermark, double age, List<Answer> answers) {
         Answer at(double share) {
             return answers.get((int) Math.ceil(share * answers.size()) - 1);
         }
@@ -75,6 +75,15 @@ public final class WhereTimeGoes {
 
         double age() {
             return rounds.getLast().age + end - rounds.getLast().start;
+        }
+
+        /** A slow panel is run again at a later watermark, so this is of its last attempt. */
+        double watermarkAge() {
+            return rounds.stream()
+                    .filter(round -> round.watermark == rounds.getLast().watermark)
+                    .findFirst()
+                    .orElseThrow()
+                    .age;
         }
 
         double sum(ToDoubleFunction<Round> figure) {
@@ -112,6 +121,7 @@ public final class WhereTimeGoes {
                                 event.getLong("shard"),
                                 event.getString("server"),
                                 event.getString("rate"),
+                                event.getLong("watermark"),
                                 millis(event.getStartTime()),
                                 millis(event.getEndTime()),
                                 millis(event, "age"),
@@ -176,6 +186,7 @@ public final class WhereTimeGoes {
             if (!quickest.isEmpty()) {
                 rounds.add(new Round(
                         first.start,
+                        first.watermark,
                         first.age,
                         quickest.values().stream()
                                 .map(ask -> answer(ask, first.start))
@@ -205,7 +216,7 @@ public final class WhereTimeGoes {
         List<List<Panel>> groups = List.of(between(0.4, 0.6, Panel::age, panels), between(0.99, 1, Panel::age, panels), slowest);
         System.out.printf("| %d panels | typical | oldest 1%% | slowest 1%% |%n| --- | --: | --: | --: |%n", panels.size());
         row("answer age", groups, Panel::age);
-        row("the watermark's age as the last round began", groups, panel -> panel.rounds.getLast().age);
+        row("the watermark's age when shards were first asked at it", groups, Panel::watermarkAge);
         row("panel time", groups, Panel::took);
         row("rounds", groups, panel -> panel.rounds.size());
         row("on the gateway, before the first round", groups, Panel::before);

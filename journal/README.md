@@ -155,6 +155,7 @@ specification that it was built to. None of them is in this repository.
 - [That version against a tuned one](baseline-against-tuned.md)
 - [Runs on many machines](real-machines.md)
 - [Twenty shards of real size](twenty-shards.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The collector of sample servers and gateways](collectors.md)
 - [A thousand tablet servers](a-thousand-servers.md)
 - [The first minute, and answers that were sent old](the-first-minute.md)

@@ -6,3 +6,82 @@ Three runs on [twenty shards](twenty-shards.md) gave ages of seconds, and none o
 One machine cannot say: it has no network, and cannot hold 400 million rows twice with 8 cores for each shard.
 So, at full size: how is a panel's age divided among the watermark, the shards and the gateway, why is the last shard last, and are the answers right?
 The smallest cluster for that is 20 machines of 8 cores for the shards and the source, four gateways, three small controllers and one machine for the analysts.
+
+## The method
+
+`bench/fourth-corpus` had 400 million rows in its 1% sample, 20 shards of two replicas, 20,000 changes a second and 300 analysts, with TLS. The source had one replica, in 160 tablets.
+Sample servers had heaps of 14 GB, and gateways of 20. The machines are virtual and uneven: the host took 0.1 to 2.4 of a machine's 8 cores. Their traffic is tunnelled.
+**Each figure is one run.** `bench/WhereTimeGoes.java` makes the tables from flight recordings, with an event for each statement, each shard's answer and each partial query.
+They count refused panels too, which the clients' figures leave out. Rounds that overlap are counted twice.
+
+| the network, with messages of 200 bytes between two machines | round trips a second | p50; p99, ms |
+| --- | --: | --- |
+| one at a time | 439 | 2.2; 4.4 |
+| 100 at a time | 25,600 | 3.6; 8.4 |
+| 1,000 at a time | 73,900, or 80,400 to four machines | 10; 60 |
+
+## The limit
+
+| at 1%, ms | least | how it is counted |
+| --- | --: | --- |
+| a repeated panel's age | 18 | Half of the shortest tick, 6. Ten one-way trips of 1.1: to the sample server, to the keeper, its commit and its proof that it leads (two each), to the gateway, to the shards and back, and to the client. One of work. |
+| a new panel's | 26 | That, and 20 million rows at 3 ns on 8 cores. |
+| a new count of 100 million values | 320 | That, and their exchange among twenty servers. |
+
+## Before this round's work (624cb35c)
+
+These are the second and third minutes. **The clients saw an age of 112 ms at the median and 301 at p99, six and twelve times the limit, and a dashboard p99 of 4.8 s.** One panel of 6,000 was missed.
+
+| mean ms, of 2,000 panels at 1% | typical: the middle fifth by age | the slowest 1% |
+| --- | --: | --: |
+| answer age, at the gateway | 92 | 3,249 |
+| the watermark's age as the last round began | 58 | 93 |
+| panel time | 99 | 3,661 |
+| on the gateway, before the first round | 21 | 32 |
+| rounds | 1.5 | 1.9 |
+| until half of the shards had answered | 18 | 179 |
+| until 90% had | 38 | 309 |
+| until the last had | 66 | 523 |
+| on the gateway, between and after rounds | 12 | 3,107 |
+| the gateway's CPU, on the query's own thread | 12 | 1,528 |
+| **a shard among the first 90%:** computing | 7.0 | 96 |
+| sending: the network and both nodes' loops | 8.0 | 64 |
+| waiting for its turn | 2.4 | 3.4 |
+| held up: locks, the collector, the disk or the host | 1.4 | 6.1 |
+| waiting for the watermark, or for a replica that was asked first | 0.7 | 1.0 |
+| **the long tail, by what the last shard lost most on:** more work | 2.1 | 34 |
+| its turn | 5.6 | 2.7 |
+| being held up | 7.1 | 49 |
+| sending | 7.9 | 35 |
+| the watermark, or another replica that was asked first | 5.0 | 94 |
+
+**The machines mostly waited.** Of 8 cores, a shard's machine used 1.1 in programs and 0.9 in the kernel, lost 0.8 to the host, and waited for the disk on 0.06. The sample server's share was 0.56. A gateway used 1.1.
+
+- **The typical answer is old before its panel starts.** A tick of 25 ms was committed after 7 ms and applied after 22, both by clocks that must overstate. Each later step waits for the slowest of twenty.
+- **The last shard is last because its machine is slower.** Two of the twenty, which each lost over 2 cores to the host, caused 55% of all tails. Under 3,000 analysts one caused 52%, by its queue.
+  The collector was not the cause this time: of 406 pauses on the sample servers, 5 were over 50 ms.
+- **The slowest 1% wait for one gateway's merge.** 85% of them were distinct counts. `active_riders` took a quarter of all the panels' time, and was then refused 47 times of 49, since its bounds were not within twofold.
+
+## The first changes, on the same machines (6ed00dc0)
+
+That commit has [the exchange](../docs/internals/exchange.md) for distinct counts, sides of joins without boxing, and a fixed heap under ZGC. This run does not tell them apart. Only sample servers and gateways were started again, with a new seed.
+
+| at 1%: missed, of all rates; age p50; p99; dashboard p99 | 624cb35c | 6ed00dc0 |
+| --- | --- | --- |
+| the first minute | 6; 134 ms; 8.0 s; 17 s | 11; 255 ms; 10.2 s; 22 s |
+| warm | 1; 112; 301 ms; 4.8 s | none; 104; 391 ms; 2.4 s |
+| a sample server is killed | | none; 137; 477 ms; 2.1 s |
+| 3,000 analysts | 3; 169 ms; 1.7 s; 28 s | |
+
+The warm gateway went from 1.1 cores to 0.35. Its slowest 1% then spent 59 ms on the gateway instead of 3,107, and 1,520 on the shards, of which 700 were one slow machine's first scan.
+The first minute was worse. The first run's servers had just taken their rows, and the second's read them from files. A start took 27 to 42 s to commit the heap, and ZGC still stalled for over 100 ms 55 times.
+Under 3,000 analysts the panels took 230 ms, and the rest was the queue for the analysts' 150 connections.
+
+**Answers.** PostgreSQL gave 141 answers of the 0.01% sample again, from all four stages and at their watermarks, and none differed. Seven more ran out of time. The larger samples' answers were not checked.
+
+## What else it showed
+
+- **120 atomic `COPY`s at once failed the load,** which then ran with `minitable.atomic = off` at 620,000 rows a second. [The cause](commit-parts.md#many-large-commits-at-once) is mended.
+- The 1% sample's backfill took 210 s.
+
+It took 138 core-hours, of which half was the load.

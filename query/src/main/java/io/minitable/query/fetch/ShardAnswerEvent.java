@@ -20,6 +20,7 @@ final class ShardAnswerEvent extends Event {
     private long queryId;
     private long session;
     private String rate = "";
+    private long watermark;
     private long shard;
     private String server = "";
     private boolean isAnswered;
@@ -47,6 +48,7 @@ final class ShardAnswerEvent extends Event {
         event.queryId = request.getQueryId();
         event.session = request.getSession();
         event.rate = request.getRate();
+        event.watermark = request.getWatermark();
         event.shard = shard;
         event.server = server;
         event.age = view.reading().maxAgeMicros(view.watermark()).orElse(0);
