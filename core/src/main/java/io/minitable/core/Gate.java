@@ -29,6 +29,9 @@ public enum Gate {
     /** Gateways ask each other for the rows of {@code minitable.panels}. */
     PANEL_LISTS(6),
 
+    /** Tablet servers tell each other of their delays, and elect against one that is late. */
+    LATE_LEADERS(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

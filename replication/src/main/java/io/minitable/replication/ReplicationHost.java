@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -106,6 +107,17 @@ public interface ReplicationHost<R> {
      * groups whose leaders are cheap to change. All the hosts of one name must call it, or none.
      */
     void watchForStalls();
+
+    /**
+     * After {@link #watchForStalls}, has them also replace a leader whose node is heard, but far later than the others. The beats then
+     * have fields that release 0.5 refuses.
+     *
+     * @param overdueNanos by how much the state machines' own work is overdue just now. It is asked for each beat, so it must be quick.
+     */
+    void watchForLateness(LongSupplier overdueNanos);
+
+    /** Whether its peers take this node for late, and so hand it no leaders. */
+    boolean isLate();
 
     /** The listener runs whenever a {@link Closing#time} may have risen. It must be quick. */
     void onClosing(Runnable listener);

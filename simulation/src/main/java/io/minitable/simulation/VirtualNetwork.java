@@ -24,6 +24,7 @@ public final class VirtualNetwork {
     private final RandomGenerator random;
     private final Map<String, VirtualProcess> processes = new HashMap<>();
     private final Set<Link> cutLinks = new HashSet<>();
+    private final Map<String, Delay> delays = new HashMap<>();
     private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
     private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
     private final Queue<Held> held = new ArrayDeque<>();
@@ -37,6 +38,8 @@ public final class VirtualNetwork {
     private Consumer<Packet> tap = _ -> {};
 
     private record Link(String from, String to) {}
+
+    private record Delay(double share, long nanos) {}
 
     private record Connection(Link link, boolean bulk) {}
 
@@ -93,8 +96,14 @@ public final class VirtualNetwork {
         processes.keySet().stream().filter(other -> !other.equals(address)).forEach(other -> cut(address, other));
     }
 
-    /** Mends every cut. */
+    /** Holds up a share of what an address sends, and all that follows on the same link, as TCP does when it has lost a packet. */
+    public void delayFrom(String address, double share, Duration delay) {
+        delays.put(address, new Delay(share, delay.toNanos()));
+    }
+
+    /** Mends every cut, and ends the delays. */
     public void heal() {
+        delays.clear();
         cutLinks.clear();
     }
 
@@ -221,8 +230,10 @@ public final class VirtualNetwork {
 
     private void transmit(Link link, Runnable arrival) {
         long maxNanos = conditions.maxLatency.toNanos();
+        Delay delay = delays.get(link.from);
+        long heldUpNanos = delay != null && happens(delay.share) ? delay.nanos : 0;
         long dueNanos = lastArrivalNanos.merge(
-                link, world.nowNanos() + random.nextLong(maxNanos / 10, maxNanos + 1), Math::max);
+                link, world.nowNanos() + heldUpNanos + random.nextLong(maxNanos / 10, maxNanos + 1), Math::max);
         long latenessNanos = happens(conditions.lateShare) ? random.nextLong(conditions.maxLateness.toNanos() + 1) : 0;
         world.schedule(dueNanos + latenessNanos - world.nowNanos(), arrival);
     }

@@ -16,6 +16,7 @@ import io.minitable.rpc.memory.MemoryAccount;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -43,6 +44,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     private final Rpc routedRpc;
     private long monotonicOffsetNanos;
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
+    private final Queue<Runnable> heldByStutter = new ArrayDeque<>();
     private final Queue<Runnable> heldByHang = new ArrayDeque<>();
     private Predicate<String> hungWorkers = _ -> false;
     private BiConsumer<String, Throwable> onHalt;
@@ -50,6 +52,8 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     private Function<String, Duration> maxWorkTime = _ -> USUAL_WORK_TIME;
     private @Nullable Consumer<TaskCost> taskObserver;
     private final MemoryAccount memory = new MemoryAccount(HEAP_BYTES);
+    private long stutterStoppedNanos;
+    private long stutterPeriodNanos = 1;
     private long entropyDraws;
     private boolean running;
     private boolean onWorker;
@@ -79,6 +83,23 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
 
     public void pause() {
         paused = true;
+    }
+
+    /** From now on it stands still and runs in turn, as on a crowded core. Standing still for no time ends that. */
+    public void stutter(Duration stopped, Duration running) {
+        stutterStoppedNanos = stopped.toNanos();
+        stutterPeriodNanos = stopped.plus(running).toNanos();
+        wakeFromStutter();
+    }
+
+    private long stillStoppedNanos() {
+        return stutterStoppedNanos == 0 ? 0 : stutterStoppedNanos - Math.floorMod(nanoTime(), stutterPeriodNanos);
+    }
+
+    private void wakeFromStutter() {
+        List<Runnable> tasks = List.copyOf(heldByStutter);
+        heldByStutter.clear();
+        tasks.forEach(this::run);
     }
 
     /** Resumes as a machine wakes from sleep: its monotonic clock has missed this much time. */
@@ -154,9 +175,14 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         return rpc;
     }
 
-    /** Runs the task now, unless the process is paused or dead. */
+    /** Runs the task now, unless the process is stopped, paused or dead. */
     void run(Runnable task) {
-        if (alive && paused) {
+        if (alive && (stillStoppedNanos() > 0 || !heldByStutter.isEmpty())) {
+            if (heldByStutter.isEmpty()) {
+                world.schedule(stillStoppedNanos(), this::wakeFromStutter);
+            }
+            heldByStutter.add(task);
+        } else if (alive && paused) {
             heldByPause.add(task);
         } else if (alive) {
             TaskCost before = taskObserver == null ? null : TaskCost.ofThisThread();

@@ -2,6 +2,7 @@ package io.minitable.tablet;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import io.minitable.core.Gate;
 import io.minitable.core.Locality;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.protocol.NodeRef;
@@ -201,6 +202,7 @@ public final class TabletRole implements Role {
                 .setDiskId(keeper.diskId())
                 .setCapacityBytes(keeper.capacityBytes())
                 .setDiskFull(isDiskFull())
+                .setLate(host.isLate() && Gate.LATE_LEADERS.isOpenAt(cluster.version()))
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor()))
                 .setCommitLatencyMicros(delays.meanCommitMicros())
                 .setLoopDelayMicros(delays.worstTimerMicros());

@@ -416,7 +416,7 @@ final class NodeTracker {
                 NodeRegistry.localityOf(record),
                 liveness(id),
                 record.getDraining(),
-                slowServers.isSlow(id),
+                slowServers.isSlow(id) || report.getLate(),
                 room(id),
                 new Server.Disk(report.getDiskId(), report.getCapacityBytes()));
     }

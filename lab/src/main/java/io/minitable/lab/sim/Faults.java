@@ -53,6 +53,7 @@ final class Faults {
         POWER_CUT,
         PAUSE,
         STALLS,
+        LATE_SERVER,
         PAUSE_SAMPLES,
         ISOLATE,
         CUT_ONE_WAY,
@@ -118,6 +119,7 @@ final class Faults {
                 stop(random.nextBoolean() ? cluster.nodes() : cluster.nodes(node.role()), SimulatedNode::restart);
             case PAUSE -> node.pause();
             case STALLS -> stallInTurn();
+            case LATE_SERVER -> makeLate(any(cluster.nodes(NodeRole.TABLET), random));
             case PAUSE_SAMPLES -> cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::pause);
             case ISOLATE -> network.isolate(node.name());
             case CUT_ONE_WAY ->
@@ -169,6 +171,16 @@ final class Faults {
                 node.process().resume();
             }
             world.runFor(Duration.ofMillis(random.nextInt(100)));
+        }
+    }
+
+    /** It goes on leading while its followers try to replace it, so its appends meet every stage of that. */
+    private void makeLate(SimulatedNode server) {
+        Duration delay = Duration.ofMillis(random.nextInt(30, 250));
+        switch (random.nextInt(3)) {
+            case 0 -> server.process().stutter(delay, Duration.ofNanos(random.nextInt(1, 5_000_000)));
+            case 1 -> server.slowSyncs(delay.multipliedBy(2));
+            default -> network.delayFrom(server.name(), random.nextDouble(), delay);
         }
     }
 

@@ -156,6 +156,7 @@ public final class SimulatedCluster {
             node.disks().rows().setFreeBytes(Long.MAX_VALUE);
             node.disks().rows().setBacklogged(false);
             node.revive();
+            node.process().stutter(Duration.ZERO, Duration.ZERO);
             node.process().endHang();
             node.process().setMaxWorkTime(Duration.ofMillis(1));
         }

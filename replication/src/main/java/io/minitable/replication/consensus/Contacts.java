@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** What all the groups of a node share: its generation, its rounds, and a session with each peer. */
@@ -34,6 +35,7 @@ public final class Contacts {
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
     private final Map<Long, Long> roundsToEcho = new LinkedHashMap<>();
     private final Set<Long> suspectIds = new LinkedHashSet<>();
+    private final Set<Long> lateIds = new LinkedHashSet<>();
     private final long startTick;
     private long generation;
     private long firstRound;
@@ -65,6 +67,7 @@ public final class Contacts {
                 .setGeneration(generation)
                 .setRound(round)
                 .addAllSuspectIds(suspectIds)
+                .addAllLateIds(lateIds)
                 .setEcho(roundsToEcho.getOrDefault(peerId, 0L));
     }
 
@@ -96,6 +99,8 @@ public final class Contacts {
                 && !session.suspectIds.equals(beat.getSuspectIdsList())
                 && !Collections.disjoint(suspectIds, beat.getSuspectIdsList());
         session.suspectIds = beat.getSuspectIdsList();
+        changed |= !lateIds.isEmpty() && !session.lateIds.equals(beat.getLateIdsList());
+        session.lateIds = beat.getLateIdsList();
         if (beat.getEcho() > firstRound && beat.getEcho() <= round) {
             session.echo = Math.max(session.echo, beat.getEcho());
         }
@@ -125,12 +130,44 @@ public final class Contacts {
 
     /** Whether this node and enough other voters to elect another take a peer for stalled. One alone may just have a bad link. */
     boolean isSuspectedByMost(long peerId, GroupMembers members) {
-        return suspects(peerId)
-                && Members.isMajority(members, voterId -> {
-                    Session session = sessions.get(voterId);
-                    return voterId == selfId
-                            || (session != null && !suspects(voterId) && session.suspectIds.contains(peerId));
-                });
+        return suspects(peerId) && mostAgree(members, session -> session.suspectIds.contains(peerId));
+    }
+
+    /** Has the beats say that a peer is late, or no longer. Being heard does not change that. */
+    public void setLate(long peerId, boolean isLate) {
+        if (isLate) {
+            changed |= lateIds.add(peerId);
+        } else {
+            lateIds.remove(peerId);
+        }
+    }
+
+    public boolean isLate(long peerId) {
+        return !lateIds.isEmpty() && lateIds.contains(peerId);
+    }
+
+    public int lateCount() {
+        return lateIds.size();
+    }
+
+    /** As {@link #isSuspectedByMost}, for a peer that is late. */
+    boolean isLateByMost(long peerId, GroupMembers members) {
+        return isLate(peerId) && mostAgree(members, session -> session.lateIds.contains(peerId));
+    }
+
+    /** Whether at least two peers take this node for late. */
+    public boolean isSelfLate() {
+        return sessions.values().stream()
+                        .filter(session -> isLive(session) && session.lateIds.contains(selfId))
+                        .count()
+                >= 2;
+    }
+
+    private boolean mostAgree(GroupMembers members, Predicate<Session> agrees) {
+        return Members.isMajority(members, voterId -> {
+            Session session = sessions.get(voterId);
+            return voterId == selfId || (session != null && !suspects(voterId) && agrees.test(session));
+        });
     }
 
     /** The session of a beat that is out of order, and from which nothing is learned. */
@@ -209,11 +246,12 @@ public final class Contacts {
                 && ticker.since(startTick) > 2 * NEWCOMER_TICKS;
     }
 
-    /** The other voters that are heard from, with those last that have just started. Among equals they keep their order. */
+    /** The other voters that are heard from, with those last that are late or have just started. Among equals they keep their order. */
     public List<NodeRef> warmestFirst(List<NodeRef> voters) {
         return voters.stream()
                 .filter(voter -> isHeard(voter.getId()))
-                .sorted(Comparator.comparingInt(voter -> requireNonNull(sessions.get(voter.getId())).coldTicks))
+                .sorted(Comparator.<NodeRef, Boolean>comparing(voter -> isLate(voter.getId()))
+                        .thenComparingInt(voter -> requireNonNull(sessions.get(voter.getId())).coldTicks))
                 .toList();
     }
 

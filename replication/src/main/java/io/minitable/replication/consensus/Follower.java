@@ -18,6 +18,7 @@ final class Follower implements Role {
 
     private long acknowledgedIndex;
     private boolean owesAck;
+    private boolean isImpatient;
 
     /** The previous index of an append that did not match and has no answer yet, or 0. */
     private long mismatchIndex;
@@ -37,8 +38,13 @@ final class Follower implements Role {
         return leader == null ? heardTick : Math.max(heardTick, leader.heardTick);
     }
 
+    /** Has it stand at the next tick, unless it hears from a leader first. */
+    void losePatience() {
+        isImpatient = true;
+    }
+
     long deadlineTick() {
-        return heardTick() + patienceTicks;
+        return heardTick() + (isImpatient && leader == null ? 0 : patienceTicks);
     }
 
     boolean isQuiet(Contacts contacts) {

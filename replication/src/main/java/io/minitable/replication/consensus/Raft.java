@@ -20,6 +20,11 @@ public final class Raft {
     private static final int MAX_RETRY_TICKS = 8;
     private static final int MAX_SYNC_TICKS = 40;
 
+    /** For so long a follower takes nothing from a late leader. If nobody has been elected by then, it follows again for the second time. */
+    private static final int OUSTING_TICKS = 3;
+
+    private static final int BETWEEN_OUSTINGS_TICKS = 40;
+
     private final Contacts contacts;
     private final Ticker ticker;
     private final RaftLog log;
@@ -36,6 +41,12 @@ public final class Raft {
 
     /** When the oldest of the outgoing messages was made. */
     private long outgoingSinceTick;
+
+    /** The last leader that it has tried to replace for being late, in which term, and when it began. */
+    private long oustedId;
+
+    private int oustedTerm;
+    private long oustingTick;
 
     private record Outgoing(NodeRef target, Message message) {}
 
@@ -78,6 +89,11 @@ public final class Raft {
     }
 
     public void receive(Session from, Message message) {
+        if ((message instanceof Message.Append || message instanceof Message.TakeOver)
+                && message.term() == log.term()
+                && isOusting(from.node().getId())) {
+            return;
+        }
         switch (message) {
             case Message.Append append -> receive(from, append);
             case Message.Ack ack -> {
@@ -107,7 +123,7 @@ public final class Raft {
         switch (role) {
             case Leader leader when leader.hasLostItsVoters() -> resign();
             case Leader leader -> leader.tick();
-            case Follower _ when hasStalledLeader() -> standIfAfter(ticker.now());
+            case Follower _ when hasStalledLeader() || isOusting(leaderId()) -> standIfAfter(ticker.now());
             case Follower follower -> standIfAfter(follower.deadlineTick());
             case Candidate candidate -> standIfAfter(candidate.retryTick());
         }
@@ -117,7 +133,7 @@ public final class Raft {
         return outgoing.isEmpty()
                 && switch (role) {
                     case Leader leader -> leader.isQuiet();
-                    case Follower follower -> follower.isQuiet(contacts);
+                    case Follower follower -> follower.isQuiet(contacts) && !hasLateLeader();
                     case Candidate _ -> false;
                 };
     }
@@ -213,6 +229,11 @@ public final class Raft {
             if (granted && log.votedFor() == 0) {
                 log.vote(log.term(), sender.getId());
                 yieldUntilTick = ticker.now() + MAX_RETRY_TICKS;
+            } else if (ballot.term() == log.term() && log.votedFor() == 0 && role instanceof Follower follower) {
+                // The old leader's last append came between the pre-vote and the vote. Its term is over, and this log
+                // is the longer.
+                yieldUntilTick = 0;
+                follower.losePatience();
             }
         }
         send(sender, new Message.Vote(granted ? ballot.term() : log.term(), ballot.preVote(), granted));
@@ -307,8 +328,29 @@ public final class Raft {
         return contacts.isSuspectedByMost(leaderId(), log.effectiveMembers());
     }
 
+    private boolean hasLateLeader() {
+        return contacts.isLate(leaderId()) && contacts.isLateByMost(leaderId(), log.effectiveMembers());
+    }
+
+    /**
+     * Whether an attempt to replace this late leader is under way, which it begins if one is due. Unlike a stalled leader, a late one goes
+     * on appending. Each append would end a candidacy, or make a voter's log longer than the candidate's. So they are dropped meanwhile,
+     * as the network might.
+     */
+    private boolean isOusting(long nodeId) {
+        if (nodeId == leaderId()
+                && hasLateLeader()
+                && (oustedTerm != log.term() || ticker.since(oustingTick) >= BETWEEN_OUSTINGS_TICKS)) {
+            oustedId = nodeId;
+            oustedTerm = log.term();
+            oustingTick = ticker.now();
+        }
+        return nodeId == oustedId && oustedTerm == log.term() && ticker.since(oustingTick) < OUSTING_TICKS;
+    }
+
     private boolean hasLeader() {
         return leaderId() != 0
+                && !isOusting(leaderId())
                 && !contacts.suspects(leaderId())
                 && !(role instanceof Follower follower && ticker.since(follower.heardTick()) >= LOYAL_TICKS);
     }

@@ -24,6 +24,9 @@ public final class Session {
     /** The nodes that the peer takes for stalled. */
     List<Long> suspectIds = List.of();
 
+    /** The nodes that the peer takes for late. */
+    List<Long> lateIds = List.of();
+
     /** The peer has gone on to another generation, so no more beats are expected. */
     boolean ended;
 

@@ -11,6 +11,7 @@ import io.minitable.replication.consensus.Message;
 import io.minitable.replication.log.SharedLog;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Method;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the messages of all groups into one batch for each peer and each turn of the loop. */
 public final class Outbox {
     private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final int FOLLOWED_DELAY_MILLIS = 40;
+    private static final Duration FOLLOW_UP = Duration.ofMillis(15);
 
     private final Environment environment;
     private final Method<GroupBatch, Empty> method;
@@ -34,6 +37,7 @@ public final class Outbox {
     private final BooleanSupplier stuck;
     private final Rounds rounds;
     private final Pulses pulses;
+    private final OwnDelays delays;
     private final Map<Long, NodeRef> lastHeard = new HashMap<>();
     private final Map<String, Long> occupants = new HashMap<>();
     private final Set<Long> fenced = new HashSet<>();
@@ -63,6 +67,11 @@ public final class Outbox {
         this.stuck = stuck;
         this.rounds = new Rounds(environment.random().nextLong());
         this.pulses = new Pulses(environment, pulse, rounds);
+        this.delays = new OwnDelays(environment.loop());
+    }
+
+    public OwnDelays delays() {
+        return delays;
     }
 
     public Rounds rounds() {
@@ -240,6 +249,10 @@ public final class Outbox {
                 .setStuck(stuck.getAsBoolean())
                 .setColdTicks(contacts.coldTicks())
                 .setAsks(batch.asks);
+        delays.stamp(beat, batch.sentNanos);
+        if (beat.getDelayMillis() >= FOLLOWED_DELAY_MILLIS) {
+            followUp(batch);
+        }
         GroupBatch.Builder message = GroupBatch.newBuilder()
                 .setSender(environment.self())
                 .setReceiverId(targetId)
@@ -261,6 +274,17 @@ public final class Outbox {
         }
     }
 
+    /** A peer that has been told of a delay takes silence for more of it, so it soon hears whether that is over. */
+    private void followUp(Batch batch) {
+        if (!batch.isFollowed) {
+            batch.isFollowed = true;
+            environment.loop().schedule(FOLLOW_UP, () -> {
+                batch.isFollowed = false;
+                greet(batch.target);
+            });
+        }
+    }
+
     private static final class Batch {
         final NodeRef target;
         final FlatMessages flat = new FlatMessages();
@@ -268,6 +292,7 @@ public final class Outbox {
         int messageBytes;
         boolean asks;
         boolean isDue;
+        boolean isFollowed;
         boolean sentLately;
         long sentNanos;
         long toldFloor;

@@ -13,6 +13,8 @@ enum Event {
     /** A silent peer was fenced. */
     FENCED,
     SUSPECTED,
+    /** A peer was found to be far later than the others. */
+    PEER_LATE,
     /** The process learned that it was restored with its memory. */
     REWOUND,
     MEMBERS_CHANGED,

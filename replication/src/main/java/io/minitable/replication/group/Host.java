@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -121,12 +122,14 @@ public final class Host<R> implements ReplicationHost<R> {
                 () -> count(Event.FENCED));
         this.tickInterval = environment.settings().duration("replication.tick", Duration.ofMillis(50));
         this.ticks = new Ticks(surroundings, replicas);
-        this.stalls = new StallWatch(surroundings, tickInterval, peers::members, () -> {
-            count(Event.SUSPECTED);
+        this.stalls = new StallWatch(surroundings, tickInterval, peers, event -> {
+            count(event);
+            peers.members().forEach(surroundings.outbox()::greet);
             ticks.hurryIfChanged();
         });
         this.inbox = new Inbox(surroundings, peers, this);
         recovery.shared().onSynced(() -> {
+            surroundings.outbox().delays().note(recovery.shared().lastSyncNanos());
             peers.announceFloor(0);
             closingListener.run();
         });
@@ -149,7 +152,7 @@ public final class Host<R> implements ReplicationHost<R> {
         Arbiter.start(environment, name, disk);
         environment.rpc().receive(host.methods.batch(), host::receive);
         environment.rpc().receive(host.methods.pulse(), pulse -> {
-            host.stalls.hear(pulse.getSenderId());
+            host.stalls.hearPulse(pulse.getSenderId());
             host.peers.notePulse(pulse.getSenderId());
         });
         environment.rpc().serve(host.methods.fetchEntries(), host.sources::fetchEntries);
@@ -353,6 +356,20 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public void watchForLateness(LongSupplier overdueNanos) {
+        surroundings
+                .outbox()
+                .delays()
+                .reportWith(() -> Math.max(
+                        overdueNanos.getAsLong(), surroundings.sharedLog().writingNanos()));
+    }
+
+    @Override
+    public boolean isLate() {
+        return surroundings.contacts().isSelfLate();
+    }
+
+    @Override
     public void onClosing(Runnable listener) {
         closingListener = listener;
     }
@@ -396,12 +413,6 @@ public final class Host<R> implements ReplicationHost<R> {
     public void declineLeadership() {
         declining = true;
         peers.members().forEach(surroundings.outbox()::greet);
-    }
-
-    /** Whether the write under way takes so long that the leaders here had better hand over. */
-    boolean hasStalledDisk() {
-        return surroundings.sharedLog().isStalled()
-                || (stalls.isSteady() && surroundings.sharedLog().isUnusuallySlow());
     }
 
     @Override
@@ -528,7 +539,7 @@ public final class Host<R> implements ReplicationHost<R> {
             return;
         }
         try {
-            stalls.hear(batch.getSender().getId());
+            stalls.hear(batch);
             inbox.receive(batch);
             ticks.hurryIfChanged();
             closingListener.run();
@@ -602,6 +613,7 @@ public final class Host<R> implements ReplicationHost<R> {
         surroundings.environment().loop().schedule(tickInterval, this::tick);
         surroundings.ticker().advance();
         surroundings.contacts().tick();
+        stalls.tick();
         boolean chores = surroundings.ticker().now() % CHORE_TICKS == 0;
         ticks.run(surroundings.sharedLog().hasNoRoom() || store.isStuck());
         peers.tick(ticks.anyRecovering());

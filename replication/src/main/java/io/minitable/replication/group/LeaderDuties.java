@@ -96,9 +96,9 @@ final class LeaderDuties<R> {
         return barrier;
     }
 
-    /** For a leader that could go on. The group takes no entries until its successor has caught up, so one that is behind is refused. */
+    /** For a leader that could go on. The group takes no entries until its successor has caught up, so one that is behind or late is refused. */
     void offerTo(NodeRef target) {
-        if (leader.keepsUp(target)) {
+        if (leader.keepsUp(target) && !surroundings.contacts().isLate(target.getId())) {
             transferTo(target);
         }
     }
@@ -158,7 +158,7 @@ final class LeaderDuties<R> {
         List<NodeRef> voters = log.committedMembers().getVotersList();
         if (!applier.hasState() || host.store.isStuck() || shouldYieldForRoom()) {
             voters.forEach(this::transferTo);
-        } else if (host.hasStalledDisk() && log.syncedIndex() < log.lastIndex()) {
+        } else if (surroundings.sharedLog().isStalled() && log.syncedIndex() < log.lastIndex()) {
             voters.stream().filter(leader::hasSyncedAllQuickly).forEach(this::transferTo);
         } else if (reconfiguration != null) {
             reconfiguration.tick();

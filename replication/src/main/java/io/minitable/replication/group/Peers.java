@@ -127,6 +127,10 @@ final class Peers {
         membersAreStale = true;
     }
 
+    boolean isMember(long nodeId) {
+        return members.containsKey(nodeId);
+    }
+
     /** The nodes that share a group with this one. */
     Collection<NodeRef> members() {
         return members.values();

@@ -1,5 +1,6 @@
 package io.minitable.replication.group;
 
+import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.rpc.Loop;
@@ -8,7 +9,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices within about two ticks that a peer has stalled, and tells the others. A group elects another leader once most of its voters
@@ -43,12 +46,14 @@ final class StallWatch {
     private final Loop loop;
     private final long tickNanos;
     private final Supplier<Collection<NodeRef>> members;
-    private final Runnable onSuspicion;
+    private final Consumer<Event> onVerdict;
+    private final LateWatch lateness;
     private final long[] longestSilenceNanos = new long[REMEMBERED_SECONDS];
     private Map<Long, Heard> heard = new HashMap<>();
     private int second;
     private long secondBeganNanos;
     private long dueNanos;
+    private Loop.@Nullable Timer timer;
     private long unsteadyUntilNanos;
     private long stallsRecurUntilNanos;
     private boolean watching;
@@ -57,12 +62,20 @@ final class StallWatch {
         long atNanos;
     }
 
-    StallWatch(Surroundings surroundings, Duration tick, Supplier<Collection<NodeRef>> members, Runnable onSuspicion) {
+    /** {@code onVerdict} hears that a peer is suspected or late, and has to tell the others. */
+    StallWatch(Surroundings surroundings, Duration tick, Peers peers, Consumer<Event> onVerdict) {
         this.surroundings = surroundings;
         this.loop = surroundings.environment().loop();
         this.tickNanos = tick.toNanos();
-        this.members = members;
-        this.onSuspicion = onSuspicion;
+        this.members = peers::members;
+        this.onVerdict = onVerdict;
+        this.lateness = new LateWatch(
+                surroundings, tick, peers::isMember, this::checkSoon, () -> onVerdict.accept(Event.PEER_LATE));
+    }
+
+    /** The longest that a node sends a peer nothing. */
+    static long greetingNanos(long tickNanos) {
+        return tickNanos * 6 / 5;
     }
 
     void start() {
@@ -73,8 +86,8 @@ final class StallWatch {
         checkAfter(tickNanos);
     }
 
-    /** Whether this node has lately run on time. One that has not is no judge of others or of its disk, and no better a leader. */
-    boolean isSteady() {
+    /** Whether this node has lately run on time. One that has not is no judge of others, and no better a leader. */
+    private boolean isSteady() {
         long nowNanos = loop.nanoTime();
         return watching && nowNanos - dueNanos < tickNanos && nowNanos - unsteadyUntilNanos >= 0;
     }
@@ -83,7 +96,22 @@ final class StallWatch {
         watching = false;
     }
 
-    void hear(long peerId) {
+    void hear(GroupBatch batch) {
+        hear(batch.getSender().getId());
+        lateness.hear(batch);
+    }
+
+    void hearPulse(long peerId) {
+        hear(peerId);
+        lateness.hearPulse(peerId);
+    }
+
+    /** To be called at each tick. */
+    void tick() {
+        lateness.tick();
+    }
+
+    private void hear(long peerId) {
         if (!watching) {
             return;
         }
@@ -98,7 +126,7 @@ final class StallWatch {
         last.atNanos = nowNanos;
     }
 
-    /** A restarted peer's silences say nothing of the machine, and would blunt the watch all through a rolling restart. */
+    /** A restarted peer's silences say nothing of the machine, and would blunt the watch all through a rolling restart. Nor do a late one's. */
     private void noteSilence(long peerId, long nanos) {
         boolean isLoneStall = false;
         if (nanos >= STALL_TICKS * tickNanos) {
@@ -108,14 +136,22 @@ final class StallWatch {
         int slot = second % REMEMBERED_SECONDS;
         if (nanos > longestSilenceNanos[slot]
                 && !isLoneStall
+                && !surroundings.contacts().isLate(peerId)
                 && !surroundings.contacts().isNewcomer(peerId)) {
             longestSilenceNanos[slot] = nanos;
         }
     }
 
+    private void checkSoon() {
+        if (timer != null && dueNanos - loop.nanoTime() > tickNanos / 5) {
+            timer.cancel();
+            checkAfter(tickNanos / 5);
+        }
+    }
+
     private void checkAfter(long nanos) {
         dueNanos = loop.nanoTime() + nanos;
-        loop.schedule(Duration.ofNanos(nanos), () -> {
+        timer = loop.schedule(Duration.ofNanos(nanos), () -> {
             if (watching) {
                 check(loop.nanoTime() - dueNanos);
             }
@@ -125,12 +161,14 @@ final class StallWatch {
     /** A late timer means that this node stood still itself. It then reads what has arrived meanwhile before it judges others. */
     private void check(long lateNanos) {
         countSeconds();
+        surroundings.outbox().delays().note(lateNanos);
         if (lateNanos > tickNanos) {
             long nanos = Math.min(UNSTEADY_FACTOR * lateNanos, LONGEST_UNSTEADY_NANOS);
             unsteadyUntilNanos = loop.nanoTime() + Math.max(nanos, unsteadyUntilNanos - loop.nanoTime());
         }
-        long untilGreetingNanos = surroundings.outbox().greetAfter(tickNanos * 6 / 5, members.get());
-        long untilJudgingNanos = lateNanos > tickNanos / 4 ? lateNanos : suspectTheSilent();
+        long untilGreetingNanos = surroundings.outbox().greetAfter(greetingNanos(tickNanos), members.get());
+        long untilJudgingNanos =
+                lateNanos > tickNanos / 4 ? lateNanos : Math.min(suspectTheSilent(), lateness.judgeSilences());
         checkAfter(Math.max(tickNanos / 10, Math.min(untilGreetingNanos, untilJudgingNanos)));
     }
 
@@ -145,8 +183,7 @@ final class StallWatch {
             if (leftNanos > 0) {
                 untilNextNanos = Math.min(untilNextNanos, leftNanos);
             } else if (surroundings.contacts().suspect(member.getId())) {
-                members.get().forEach(surroundings.outbox()::greet);
-                onSuspicion.run();
+                onVerdict.accept(Event.SUSPECTED);
             }
         }
         return untilNextNanos;

@@ -31,12 +31,6 @@ public final class SharedLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
     private static final Duration STALL = Duration.ofMillis(700);
 
-    private static final Duration LEAST_STALL = Duration.ofMillis(100);
-    private static final int USUAL_SYNCS_IN_A_STALL = 10;
-
-    /** About so many of the latest syncs say how long one usually takes. */
-    private static final int REMEMBERED_SYNCS = 32;
-
     private static final Duration HANG = Duration.ofSeconds(5);
     private static final Duration ROOM_NOTICED = Duration.ofMillis(2500);
     static final long NO_GROUP = -1;
@@ -81,7 +75,7 @@ public final class SharedLog {
     private long writingSinceNanos;
     private long recentSyncNanos;
     private long recentSyncs;
-    private long usualSyncNanos = STALL.toNanos();
+    private long lastSyncNanos;
     private long slowUntilNanos;
 
     SharedLog(Environment environment, String name, LogLimits limits, Segments segments) {
@@ -242,12 +236,6 @@ public final class SharedLog {
         return writingNanos() > STALL.toNanos();
     }
 
-    /** As {@link #isStalled}, but sooner on a disk whose syncs are usually quick. */
-    public boolean isUnusuallySlow() {
-        return writingNanos()
-                > Math.clamp(USUAL_SYNCS_IN_A_STALL * usualSyncNanos, LEAST_STALL.toNanos(), STALL.toNanos());
-    }
-
     /** Whether the write under way, or a recent one, takes so long that others should be patient. */
     public boolean isSlow() {
         return writingNanos() > NOTABLY_SLOW.toNanos() || environment.loop().nanoTime() - slowUntilNanos < 0;
@@ -259,7 +247,13 @@ public final class SharedLog {
         return nanos > HANG.toNanos() ? Duration.ofNanos(nanos) : Duration.ZERO;
     }
 
-    private long writingNanos() {
+    /** How long the last write took, with its sync. */
+    public long lastSyncNanos() {
+        return lastSyncNanos;
+    }
+
+    /** For how long the write under way has gone on, or 0. */
+    public long writingNanos() {
         return writing && !closed ? environment.loop().nanoTime() - writingSinceNanos : 0;
     }
 
@@ -446,7 +440,7 @@ public final class SharedLog {
                     long nanos = environment.loop().nanoTime() - writingSinceNanos;
                     recentSyncNanos += nanos;
                     recentSyncs++;
-                    usualSyncNanos += (Math.min(nanos, STALL.toNanos()) - usualSyncNanos) / REMEMBERED_SYNCS;
+                    lastSyncNanos = nanos;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
                     if (nanos > NOTABLY_SLOW.toNanos()) {
                         slowUntilNanos = environment.loop().nanoTime() + HANG.toNanos();

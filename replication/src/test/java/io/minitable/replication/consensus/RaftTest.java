@@ -52,6 +52,23 @@ class RaftTest {
         assertThat(follower.emit()).isEmpty();
     }
 
+    @Test
+    void aFollowerThatRefusesItsVoteForAShorterLogStandsAtItsNextTick() {
+        CoreNode follower = new CoreNode(1, CoreNode.voters(1, 2, 3), new SplittableRandom(1));
+        Session leader = follower.hear(new CoreNode.Batch(2, 1, GroupBeat.getDefaultInstance(), List.of(), 0));
+        Session rival = follower.hear(new CoreNode.Batch(3, 1, GroupBeat.getDefaultInstance(), List.of(), 0));
+        GroupEntry entry = GroupEntry.newBuilder().setIndex(2).setTerm(2).build();
+        follower.raft.receive(leader, new Message.Append(2, 1, 1, 1, 1, true, List.of(entry)));
+        follower.raft.receive(rival, new Message.Ballot(3, 1, false, false, 1, 1));
+        follower.sync();
+
+        follower.raft.tick();
+
+        assertThat(follower.emit())
+                .flatMap(CoreNode.Batch::messages)
+                .contains(new Message.Vote(3, false, false), new Message.Ballot(4, 1, true, true, 2, 2));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '#', textBlock = """
             Leader   # if (index >= firstIndex)                     # if (true)                              # commits

@@ -24,6 +24,10 @@ final class LiveStream {
     /** How often a feed that waits for its snapshot asks again what the replica has. Thousands may wait in a backfill. */
     private static final long REASK_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final long LEAST_PROBE_NANOS = Duration.ofMillis(15).toNanos();
+    private static final int MAX_PROBES = 6;
+    private static final int REMEMBERED_TRIPS = 8;
+
     private final ForwardContext context;
     private final Peer peer;
     private final ForwardContext.Traffic traffic;
@@ -32,6 +36,9 @@ final class LiveStream {
     private long intervalMicros;
     private long sentTickMicros;
     private long askedAllNanos;
+    private long sentNanos;
+    private long usualTripNanos;
+    private int probes;
     private boolean inFlight;
     private boolean due;
     private boolean unanswered;
@@ -70,6 +77,7 @@ final class LiveStream {
 
     /** Sends, unless the node ticks at this interval only for another peer. A tick comes again when slow tablets have reached it. */
     void tick(long quickestMicros) {
+        probeIfOverdue();
         long tickMicros = context.tablets().tickMicros();
         if (intervalMicros == quickestMicros
                 || tickMicros == sentTickMicros
@@ -77,6 +85,30 @@ final class LiveStream {
             sentTickMicros = tickMicros;
             send();
         }
+    }
+
+    /**
+     * TCP repeats a lost packet within a round trip if a later one arrives, and otherwise only after 200 ms. With one message in flight
+     * no later one comes, in either direction. So an empty message follows one that is overdue, and brings an answer of its own.
+     */
+    private void probeIfOverdue() {
+        long waitedNanos = context.environment().loop().nanoTime() - sentNanos;
+        if (inFlight && !unanswered && probes < MAX_PROBES && waitedNanos > (probes + 1) * probeNanos()) {
+            probes++;
+            var _ = context.environment()
+                    .rpc()
+                    .call(peer.address(), ForwardMethods.DELIVER, Delivery.getDefaultInstance(), TIMEOUT);
+        }
+    }
+
+    private long probeNanos() {
+        return Math.max(LEAST_PROBE_NANOS, 2 * usualTripNanos);
+    }
+
+    /** A lost packet says nothing of the usual, so a trip counts for no more than the time until the first probe. */
+    private void noteTrip() {
+        long nanos = Math.min(context.environment().loop().nanoTime() - sentNanos, probeNanos());
+        usualTripNanos += (nanos - usualTripNanos) / REMEMBERED_TRIPS;
     }
 
     /** Sends now, or as soon as the message in flight has been answered. */
@@ -93,12 +125,15 @@ final class LiveStream {
         Delivery.Builder delivery = draft.build().toBuilder().setIntervalMicros(intervalMicros);
         resting.ifPresent(delivery::setIdle);
         inFlight = true;
+        sentNanos = context.environment().loop().nanoTime();
+        probes = 0;
         traffic.sent(draft.bytes() + listed.draftedBytes());
         context.environment()
                 .rpc()
                 .call(peer.address(), ForwardMethods.DELIVER, delivery.build(), TIMEOUT)
                 .whenComplete((reply, failure) -> context.environment().loop().execute(() -> {
                     inFlight = false;
+                    noteTrip();
                     due |= unanswered && failure == null;
                     unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
                     intervalMicros = context.tablets()

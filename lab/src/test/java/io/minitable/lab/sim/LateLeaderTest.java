@@ -1,0 +1,129 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.protocol.GroupBatch;
+import io.minitable.protocol.NodeRole;
+import io.minitable.simulation.VirtualNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A tablet server that is late, and never silent for long, loses its leaders until it is well. Where all are late, none does. */
+class LateLeaderTest {
+    private static final String ELECTIONS = "replication.events elected tablet";
+
+    private final SampleScene scene = new SampleScene(12, Map.of("controller.balance", "on"), "100%");
+    private final List<SimulatedNode> servers = scene.cluster.nodes(NodeRole.TABLET);
+    private final SimulatedNode late = servers.getFirst();
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
+    enum Ailment {
+        STUTTERS((_, node) -> node.process().stutter(Duration.ofMillis(75), Duration.ofNanos(50_000))),
+        SYNCS_SLOWLY((_, node) -> node.slowSyncs(Duration.ofMillis(190))),
+        SENDS_SLOWLY((network, node) -> network.delayFrom(node.name(), 1, Duration.ofMillis(75)));
+
+        final BiConsumer<VirtualNetwork, SimulatedNode> strike;
+
+        Ailment(BiConsumer<VirtualNetwork, SimulatedNode> strike) {
+            this.strike = strike;
+        }
+    }
+
+    @BeforeEach
+    void settle() {
+        scene.workload.start(Duration.ofMillis(50));
+        scene.runSeconds(6);
+        assertThat(leaders(late)).isPositive();
+    }
+
+    @AfterEach
+    void healAndCheck() {
+        scene.finish();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itsFollowersTakeOverBeforeAnswersGrowOldAndHandNothingBackUntilItIsWell(Ailment ailment) {
+        ailment.strike.accept(scene.network, late);
+
+        assertThat(worstAgeMillis(Duration.ofMillis(800))).isLessThan(250);
+        assertThat(leaders(late)).isZero();
+        for (int second = 0; second < 8; second++) {
+            scene.runSeconds(1);
+            assertThat(leaders(late)).isZero();
+        }
+
+        scene.cluster.heal();
+        scene.runUntil(() -> leaders(late) > 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whereAllAreLateNobodyIsElected(Ailment ailment) {
+        long elections = scene.count(ELECTIONS);
+        servers.forEach(server -> ailment.strike.accept(scene.network, server));
+
+        scene.runSeconds(6);
+
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
+    @Test
+    void aDelayThatIsOverWhenItIsSeenDeposesNobody() {
+        long elections = scene.count(ELECTIONS);
+        for (int stall = 0; stall < 3; stall++) {
+            late.pause();
+            scene.world.runFor(Duration.ofMillis(60));
+            late.revive();
+            scene.runSeconds(2);
+        }
+
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
+    @Test
+    void aGroupThatCannotElectGoesOnUnderItsLateLeader() {
+        // The followers hear of each other's verdicts, and of no ballots.
+        scene.network.hold(packet -> packet.message() instanceof GroupBatch batch
+                && !batch.getRaft().isEmpty()
+                && !packet.from().equals(late.name())
+                && !packet.to().equals(late.name()));
+        long key = keyLedBy(late);
+        Ailment.SYNCS_SLOWLY.strike.accept(scene.network, late);
+        scene.runUntil(() -> scene.count("replication.events peer_late tablet") >= 3);
+
+        for (int write = 0; write < 20; write++) {
+            long startNanos = scene.world.nowNanos();
+            scene.put(key);
+            assertThat(Duration.ofNanos(scene.world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+        }
+        scene.network.loseHeld();
+    }
+
+    private long keyLedBy(SimulatedNode server) {
+        long key = 0;
+        while (!scene.leader(key).equals(server)) {
+            key++;
+        }
+        return key;
+    }
+
+    private static int leaders(SimulatedNode server) {
+        return server.tabletServer().tablets().leading().size();
+    }
+
+    private long worstAgeMillis(Duration time) {
+        long worst = 0;
+        for (long endNanos = scene.world.nowNanos() + time.toNanos(); scene.world.nowNanos() < endNanos; ) {
+            worst = Math.max(worst, scene.ageMillis());
+        }
+        return worst;
+    }
+}
