@@ -12,6 +12,7 @@ import io.minitable.types.batch.EncodedRows;
 import io.minitable.types.batch.RowBatchWriter;
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * Merges the rows that a side has in each {@link Variant} into one sorted side, whose last column has the bits of the variants that lack
  * the row. If one variant has {@code (a), (a)} and the other {@code (a), (b)}, the side is {@code (a, 00), (a, 10), (b, 01)}.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** Compares the rows of two versions of a join's side, whatever their order. */
 record SideRows(Broadcast side) {
     /** A side is like another if no more than one row in this many differs. */

@@ -3,6 +3,7 @@ package io.minitable.types.batch;
 import io.minitable.protocol.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
+
 /** Builds batches of about one size, row after row. */
 public final class BatchSeries {
     private final List<String> types;

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.UUID;
+
 /** Reads the cells of a batch without lists in order, and makes no object of a number or a text. For one thread. */
 public final class CellCursor {
     private final byte[] bytes;

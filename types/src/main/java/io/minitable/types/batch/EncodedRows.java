@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of some batches without lists, numbered from 0, which are compared, sorted and copied as the bytes that they are. Cells end
  * themselves, so no row's bytes begin another's, and in sorted order the rows that share their first cells are neighbours. For one

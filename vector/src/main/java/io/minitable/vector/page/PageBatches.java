@@ -13,6 +13,7 @@ import io.minitable.vector.block.Dictionary;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+
 /** Converts between pages and batches of rows. Integers, times, floats and texts become no objects on the way. */
 public final class PageBatches {
     private PageBatches() {}

@@ -4,6 +4,7 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Makes a {@link Page} of rows and of batches. For one thread. */
 public final class PageBuilder {
     private final List<ColumnAppender> columns;

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import io.minitable.core.MinitableException;
+
 /** A kept result cannot be brought up to date quickly and exactly, so the query is scanned. */
 public final class Rescan extends RuntimeException {
     /** These label a metric. */
