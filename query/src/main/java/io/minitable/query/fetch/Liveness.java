@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * for all the queries that wait for it, and any answer from it counts as a sign of life. Any thread may ask.
  */
 final class Liveness {
-    private static final Duration QUIET = Duration.ofMillis(50);
+    private static final Duration QUIET = Duration.ofMillis(8);
     private static final Duration PROBE_LIMIT = Duration.ofSeconds(1);
     private static final int MAX_SERVERS = 10_000;
     private static final Executor AFTER_AN_INTERVAL = CompletableFuture.delayedExecutor(

@@ -45,6 +45,11 @@ final class RemoteQuery implements AutoCloseable {
         return page;
     }
 
+    /** How long the first page took, or has taken so far. Ask before any other is fetched. */
+    long nanosTaken() {
+        return (page.state() == Future.State.SUCCESS ? arrivedNanos : System.nanoTime()) - startNanos;
+    }
+
     /** For how much of this query's time the server has shown no sign of life. */
     Duration silence() {
         return withinOwnTime(server.silence());

@@ -118,15 +118,49 @@ class SilentReplicasTest {
     }
 
     @Test
-    void aReplicaThatIsOnlyBusyIsWaitedFor() throws InterruptedException {
+    void noReplicaScansBesideOneThatIsOnlyBusy() throws InterruptedException {
         isHeld = one -> one.server / 2 == LATE_SHARD;
         CompletableFuture<Integer> answers = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
-        probes.acquire(3);
+        probes.acquire(20);
         isHeld = _ -> false;
         asked.forEach(one -> one.turn.complete(null));
 
         assertThat(answers.join()).isEqualTo(SHARDS);
-        assertThat(ofLateShard()).hasSize(1);
+        assertThat(ofLateShard()).extracting(one -> one.request.getNoBuild()).containsExactly(false, true);
+    }
+
+    @Test
+    void aShardThatIsLaterThanTheOthersIsAnsweredByItsOtherReplica() {
+        isHeld = one -> ofLateShard().equals(List.of(one));
+        assertThat(ask()).isEqualTo(SHARDS);
+        assertThat(ofLateShard()).extracting(one -> one.request.getNoBuild()).containsExactly(false, true);
+    }
+
+    @Test
+    void whenHalfOfTheShardsAreAlwaysLateHedgesStayWithinTheirBudget() {
+        int rounds = 100;
+        isHeld = one -> {
+            boolean isLate = one.server < SHARDS;
+            if (isLate) {
+                var _ = one.turn.completeOnTimeout(null, 20, TimeUnit.MILLISECONDS);
+            }
+            return isLate;
+        };
+        IntStream.range(0, rounds).forEach(_ -> ask());
+        assertThat(asked).hasSizeLessThanOrEqualTo(rounds * SHARDS * 11 / 10 + HedgeBudget.BURST / 2);
+    }
+
+    @Test
+    void aReplicaThatWasBehindIsAskedAgainWhileTheOtherIsSilent() {
+        isHeld = one -> {
+            if (ofLateShard().equals(List.of(one))) {
+                silent.add(one.server ^ 1);
+                one.turn.completeExceptionally(SqlState.UNAVAILABLE.error("it has not reached the watermark"));
+            }
+            return silent.contains(one.server);
+        };
+        assertThat(ask()).isEqualTo(SHARDS);
+        assertThat(ofLateShard().getLast().server).isEqualTo(ofLateShard().getFirst().server);
     }
 
     @Test
