@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ColumnBand {
     private static final int MIN_SHARE_ROWS = 2048;
 
-    /** Fewer changes are applied by one thread, so that a query that needs them never waits for a background one. */
+    /** Fewer changes are applied by one thread, into one block. */
     private static final int MIN_BACKLOG = 8192;
 
     private final ShardColumns columns;
@@ -190,7 +190,7 @@ final class ColumnBand {
     void replace(List<Snapshot> snapshots) {
         filling = true;
         List<Part> added = new ArrayList<>();
-        helpers.map(shares(snapshots), rows -> encode(rows, true)).forEach(added::addAll);
+        helpers.inBackground().map(shares(snapshots), rows -> encode(rows, true)).forEach(added::addAll);
         synchronized (this) {
             applyUpTo(snapshots.stream().mapToLong(Snapshot::at).max().orElse(Long.MIN_VALUE));
             long aliveBefore = state.aliveRows();

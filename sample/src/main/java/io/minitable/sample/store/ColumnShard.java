@@ -338,9 +338,14 @@ public final class ColumnShard implements ShardStore {
         }
     }
 
-    /** Applies some queued changes and merges their short blocks. Gives whether more are waiting. */
+    /** Applies some queued changes, and gives whether more are waiting. */
     boolean applySome() {
         return inBackground(upkeep::applySome);
+    }
+
+    /** Merges some short blocks of changes, and gives whether there were any. */
+    boolean mergeSome() {
+        return inBackground(upkeep::mergeSome);
     }
 
     /** Does one step of the slow upkeep, and gives whether there was one. */

@@ -57,10 +57,13 @@ public final class ColumnStorage implements ShardStorage {
                 open);
         int helperThreads = Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4 - 1, 1, MAX_HELPERS);
         Worker encoder = environment.newBackgroundWorker("sample-encode", helperThreads);
-        this.helpers = new Helpers(task -> encoder.run(task::run), helperThreads);
+        Worker catcher = environment.newWorker("sample-catch-up", helperThreads);
+        this.helpers = new Helpers(task -> catcher.run(task::run), task -> encoder.run(task::run), helperThreads);
         Worker applier = environment.newWorker("sample-apply", THREADS);
+        Worker merger = environment.newWorker("sample-merge", THREADS);
         Worker compactor = environment.newBackgroundWorker("sample-compact", THREADS);
         repeat(() -> onEachShard(applier, ColumnShard::applySome));
+        repeat(() -> onEachShard(merger, ColumnShard::mergeSome));
         repeat(() -> onEachShard(compactor, ColumnShard::compactSome));
         repeat(() -> applier.run(this::reclaim).thenApply(_ -> false));
         registerGauges();

@@ -16,7 +16,7 @@ import java.util.List;
 final class Deaths {
     private record Place(int part, int row) {}
 
-    private record Sought(Key key, long hash, RowChange change, List<Place> found) {}
+    private record Sought(Key key, RowChange change, List<Place> found) {}
 
     private Deaths() {}
 
@@ -34,19 +34,25 @@ final class Deaths {
         List<Sought> sought = new ArrayList<>();
         for (RowChange change : changes) {
             if (change.hasBeforeTimestamp()) {
-                Key key = Key.from(change.getKey());
-                sought.add(new Sought(key, key.hash(), change, new ArrayList<>(1)));
+                sought.add(new Sought(Key.from(change.getKey()), change, new ArrayList<>(1)));
             }
         }
         sought.sort(Comparator.comparing(Sought::key));
         List<Key> keys = sought.stream().map(Sought::key).toList();
+        // A backlog makes hundreds of blocks that span the keys, and their times rule out nearly every pair of block and change.
+        long[] commits = sought.stream()
+                .mapToLong(each -> each.change.getBeforeTimestamp())
+                .toArray();
         for (int index = 0; index < parts.size() && !keys.isEmpty(); index++) {
             Block block = parts.get(index).block();
-            int from = keysBefore(keys, block.firstKey());
-            search(
-                    parts.get(index),
-                    index,
-                    sought.subList(from, keysBefore(keys, block.lastKey().successor())));
+            long first = block.firstCommit();
+            long last = block.lastCommit();
+            int end = keysBefore(keys, block.lastKey().successor());
+            for (int i = keysBefore(keys, block.firstKey()); i < end; i++) {
+                if (first <= commits[i] && commits[i] <= last) {
+                    search(parts.get(index), index, sought.get(i));
+                }
+            }
         }
         return sought;
     }
@@ -55,14 +61,12 @@ final class Deaths {
         return -Collections.binarySearch(keys, bound, (key, end) -> key.compareTo(end) < 0 ? -1 : 1) - 1;
     }
 
-    private static void search(Part part, int index, List<Sought> sought) {
-        for (Sought each : sought) {
-            part.block().findVersion(each.hash, each.change.getBeforeTimestamp(), row -> {
-                if (part.isAlive(row)) {
-                    each.found.add(new Place(index, row));
-                }
-            });
-        }
+    private static void search(Part part, int index, Sought sought) {
+        part.block().findVersion(sought.key, sought.change.getBeforeTimestamp(), row -> {
+            if (part.isAlive(row)) {
+                sought.found.add(new Place(index, row));
+            }
+        });
     }
 
     private static Place theOne(Sought sought, List<Part> parts) {

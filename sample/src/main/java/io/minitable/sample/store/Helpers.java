@@ -9,8 +9,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** Threads that share a caller's work when they are free. The caller does what they have not begun, so it never queues. */
-record Helpers(Executor executor, int threads) {
-    static final Helpers NONE = new Helpers(Runnable::run, 0);
+record Helpers(Executor executor, Executor background, int threads) {
+    static final Helpers NONE = new Helpers(Runnable::run, Runnable::run, 0);
+
+    /** As many threads of a low priority, for work that no analyst waits for. */
+    Helpers inBackground() {
+        return new Helpers(background, background, threads);
+    }
 
     /** It ends only when all the work has, even if some has failed. */
     <T, R> List<R> map(List<T> inputs, Function<T, R> work) {

@@ -9,7 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 
-/** What a shard does in the background. Each of the two steps is run by one thread at a time, under a lease. */
+/** What a shard does in the background. Each of the three steps is run by one thread at a time, under a lease. */
 final class Upkeep {
     private final Collection<ColumnBand> bands;
     private final Dictionaries dictionaries;
@@ -32,16 +32,24 @@ final class Upkeep {
         mayHaveWaste.set(true);
     }
 
-    /** Gives whether a batch was not enough to empty the queues. Merges wait while a band is behind. */
+    /** Gives whether a batch was not enough to empty the queues. */
     boolean applySome() {
         boolean more = false;
         for (ColumnBand band : bands) {
             more |= band.applySome();
-            if (!band.isBehind()) {
-                Compaction.ofShortChanges(band.state()).ifPresent(band::rewrite);
-            }
         }
         return more;
+    }
+
+    /** Merges short blocks of changes, and gives whether there were any. It leaves the CPU to a band that is behind. */
+    boolean mergeSome() {
+        boolean merged = false;
+        for (ColumnBand band : bands) {
+            Optional<Compaction> plan = band.isBehind() ? Optional.empty() : Compaction.ofShortChanges(band.state());
+            plan.ifPresent(band::rewrite);
+            merged |= plan.isPresent();
+        }
+        return merged;
     }
 
     /** Gives whether it did anything, and counts the rows that it has copied. */

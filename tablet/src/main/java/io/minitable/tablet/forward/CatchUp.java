@@ -14,7 +14,9 @@ import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.TabletView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class CatchUp {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    static final int MAX_STEPS = 4;
 
     private final ForwardContext context;
     private final Peer peer;
@@ -31,7 +34,15 @@ final class CatchUp {
     private final ForwardContext.Traffic traffic;
     private final ChunkSize size;
     private final Patience patience;
-    private boolean running;
+
+    /** The tablets that have a step under way. */
+    private final Set<Long> running = new HashSet<>();
+
+    /**
+     * How many steps may be under way. It rises while the peer takes a step in less time than its reading took, as with a few busy
+     * tablet servers. A peer that a hundred of them keep waiting gets one step from each.
+     */
+    private int width = 1;
 
     /** The bands of one tablet, shard and sampling that are equally far behind, which share one pass over its log. */
     private record Step(List<Feed> feeds, Feed.Source source, KeyRange keys, long from, long end) {
@@ -59,21 +70,30 @@ final class CatchUp {
     }
 
     void advance() {
-        Step step = running ? null : furthestBehind();
-        if (step == null) {
-            return;
+        while (running.size() < width) {
+            Step step = furthestBehind();
+            if (step == null) {
+                return;
+            }
+            start(step);
         }
-        running = true;
+    }
+
+    private void start(Step step) {
+        long tabletId = step.feeds.getFirst().id().tabletId();
+        running.add(tabletId);
         TabletView view = step.source.tablet().view();
         Lineage lineage = step.source.tablet().lineage();
         ClockEra era = step.source.tablet().era();
 
+        Loop loop = context.environment().loop();
+        long startNanos = loop.nanoTime();
         int maxBytes = size.bytes();
         context.reader()
                 .call(() -> read(view, lineage, era, step, maxBytes))
-                .thenCompose(draft -> send(draft, draft.reaches(step.end) ? 0 : maxBytes))
-                .whenComplete((_, failure) -> context.environment().loop().execute(() -> {
-                    running = false;
+                .thenCompose(draft -> send(draft, draft.reaches(step.end) ? 0 : maxBytes, loop.nanoTime() - startNanos))
+                .whenComplete((_, failure) -> loop.execute(() -> {
+                    running.remove(tabletId);
                     if (failure != null) {
                         LOG.debug("A catch-up of {} failed", peer.address(), failure);
                         traffic.failures().increment();
@@ -87,7 +107,7 @@ final class CatchUp {
         Step furthest = null;
         for (Feed feed : peer.feeds()) {
             Feed.Source source =
-                    feed.hasFrontier() ? feed.source(context.tablets()).orElse(null) : null;
+                    feed.hasFrontier() && !running.contains(feed.id().tabletId()) ? feed.source(context.tablets()).orElse(null) : null;
             if (source != null) {
                 long from = feed.catchUpFrom(source).orElse(Long.MAX_VALUE);
                 if (from < (furthest == null ? Long.MAX_VALUE : furthest.from)) {
@@ -126,7 +146,7 @@ final class CatchUp {
     }
 
     /** The size is that which the draft has filled, or 0. */
-    private CompletableFuture<Void> send(DeliveryDraft draft, int filledBytes) {
+    private CompletableFuture<Void> send(DeliveryDraft draft, int filledBytes, long readNanos) {
         traffic.sent(draft.bytes());
         CompletableFuture<Void> paid = throttle.pay(draft.bytes());
         Loop loop = context.environment().loop();
@@ -134,8 +154,11 @@ final class CatchUp {
         return patience.call(timeout -> context.environment()
                         .rpc()
                         .call(peer.address(), ForwardMethods.CATCH_UP, draft.build(), timeout))
-                .whenComplete((_, failure) ->
-                        size.observe(failure == null ? filledBytes : 0, Duration.ofNanos(loop.nanoTime() - sentNanos)))
+                .whenComplete((_, failure) -> {
+                    long callNanos = loop.nanoTime() - sentNanos;
+                    size.observe(failure == null ? filledBytes : 0, Duration.ofNanos(callNanos));
+                    width = Math.clamp(width + (failure == null && callNanos < readNanos ? 1L : -1L), 1, MAX_STEPS);
+                })
                 .thenAccept(reply -> draft.answered(reply, CatchUp::answered))
                 .thenCompose(_ -> paid);
     }

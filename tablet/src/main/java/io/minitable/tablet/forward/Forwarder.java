@@ -24,7 +24,6 @@ import java.util.TreeMap;
 
 /** Works out from the catalog which feeds this node has, and sets them moving at each tick. */
 public final class Forwarder {
-    private static final int READER_THREADS = 2;
     private static final long MAX_MESSAGE_BYTES = 4 << 20;
 
     private final Cluster cluster;
@@ -47,7 +46,7 @@ public final class Forwarder {
         this.context = new ForwardContext(
                 environment,
                 tablets,
-                environment.newWorker("forward-read", READER_THREADS),
+                environment.newWorker("forward-read", CatchUp.MAX_STEPS),
                 Math.clamp(settings.bytes("tablet.forward_message_bytes", 2 << 20), 1, (int) MAX_MESSAGE_BYTES));
         this.catchUpThrottle = new Throttle(environment, LiveSettings.CATCH_UP_PACE);
         this.backfill = new Backfill(context, this::peers, new Throttle(environment, LiveSettings.BACKFILL_PACE));

@@ -265,8 +265,7 @@ public final class Block {
         if (key.compareTo(lastKey) > 0) {
             return rowCount();
         }
-        // A key's versions may lie across fences, so no fence counts as a match.
-        int fence = -Collections.binarySearch(fences, key, (each, sought) -> each.compareTo(sought) < 0 ? -1 : 1) - 2;
+        int fence = fencesBefore(key) - 1;
         IntFunction<Key> keys = keys();
         int low = fence * FENCE_ROWS + 1;
         int high = Math.min(rowCount(), (fence + 1) * FENCE_ROWS);
@@ -281,11 +280,19 @@ public final class Block {
         return low;
     }
 
-    /** Gives the rows with this hash and commit timestamp: one version of a key, and of any whose hash collides. */
-    public void findVersion(long hash, long commit, IntConsumer rows) {
-        if (firstCommit() <= commit && commit <= lastCommit()) {
-            VersionIndex.find(this, (IntegerColumn) column(VERSION_INDEX), hash, commit, rows);
+    /** A key's versions may lie across fences, so no fence counts as a match. */
+    private int fencesBefore(Key key) {
+        return -Collections.binarySearch(fences, key, (each, sought) -> each.compareTo(sought) < 0 ? -1 : 1) - 1;
+    }
+
+    /** Gives the row of a key's version, if it is here, and perhaps rows of other keys with the same hash and commit timestamp. */
+    public void findVersion(Key key, long commit, IntConsumer rows) {
+        int after = fencesBefore(key);
+        int from = Math.max(0, after - 1) * FENCE_ROWS;
+        while (after < fences.size() && fences.get(after).equals(key)) {
+            after++;
         }
+        VersionIndex.find(this, key.hash(), commit, from, after * FENCE_ROWS, rows);
     }
 
     public List<Integer> dictionaryNumbers() {

@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
  */
 final class VersionIndex {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    private static final int SLOTS_A_READ = 16;
 
     private VersionIndex() {}
 
@@ -24,14 +25,23 @@ final class VersionIndex {
         return slots;
     }
 
-    static void find(Block block, IntegerColumn slots, long hash, long commit, IntConsumer rows) {
+    /** A search passes a dozen slots, and reading a row's hash checks a kilobyte. So it reads only those of the rows from one up to another. */
+    static void find(Block block, long hash, long commit, int from, int to, IntConsumer rows) {
+        IntegerColumn slots = (IntegerColumn) block.column(Block.VERSION_INDEX);
         IntegerColumn hashes = block.keyHashes();
-        int slot = firstSlot(hash, commit, slots.rowCount());
-        for (int row = (int) slots.get(slot) - 1; row >= 0; row = (int) slots.get(slot) - 1) {
-            if (hashes.get(row) == hash && block.commits().get(row) == commit) {
-                rows.accept(row);
+        long[] run = new long[SLOTS_A_READ];
+        for (int slot = firstSlot(hash, commit, slots.rowCount()); ; ) {
+            int count = Math.min(SLOTS_A_READ, slots.rowCount() - slot);
+            slots.read(slot, count, run);
+            for (int i = 0; i < count; i++) {
+                int row = (int) run[i] - 1;
+                if (row < 0) {
+                    return;
+                } else if (from <= row && row < to && hashes.get(row) == hash && block.commits().get(row) == commit) {
+                    rows.accept(row);
+                }
             }
-            slot = slot + 1 == slots.rowCount() ? 0 : slot + 1;
+            slot = (slot + count) % slots.rowCount();
         }
     }
 

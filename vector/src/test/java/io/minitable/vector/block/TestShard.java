@@ -52,12 +52,11 @@ public final class TestShard {
 
     public TestShard delete(List<Key> keys) {
         now++;
-        long[] hashes = keys.stream().mapToLong(Key::hash).toArray();
         entries.replaceAll(entry -> {
             long[] alive = entry.visibility().notDeadAt(now);
             List<Integer> found = new ArrayList<>();
-            for (long hash : hashes) {
-                entry.block().findVersion(hash, entry.block().firstCommit(), found::add);
+            for (Key key : keys) {
+                entry.block().findVersion(key, entry.block().firstCommit(), found::add);
             }
             Visibility visibility = entry.visibility();
             for (int row : found) {
