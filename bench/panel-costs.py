@@ -97,9 +97,12 @@ class DuckDb:
         self.db.execute("CREATE SCHEMA public; USE public; SET TimeZone = 'UTC'; SET integer_division = true")
         self.tables = []
         for table, (file, columns) in export().items():
-            definitions = [f"{name} {kind.replace('jsonb', 'json')}" for name, kind in columns]
+            definitions = [f"{name} {'text' if kind.endswith('[]') else kind.replace('jsonb', 'json')}" for name, kind in columns]
             self.db.execute(f"CREATE TABLE {table} ({', '.join(definitions)})")
             self.db.execute(f"COPY {table} FROM '{file}' (HEADER false, ALLOW_QUOTED_NULLS false)")
+            for name, kind in columns:
+                if kind.endswith("[]"):
+                    self.db.execute(f"ALTER TABLE {table} ALTER {name} TYPE {kind} USING ('[' || {name}[2:-2] || ']')::{kind}")
             file.unlink()
             self.tables.append(table)
         self.db.execute(f"CHECKPOINT; SET threads = {PEER_THREADS}")
@@ -120,7 +123,8 @@ class ClickHouse:
     dialect = "clickhouse"
     TYPES = {"VARCHAR": "String", "SMALLINT": "Int16", "INTEGER": "Int32", "BIGINT": "Int64", "FLOAT": "Float32",
              "DOUBLE": "Float64", "BOOLEAN": "Bool", "DATE": "Date32", "TIMESTAMP": "DateTime64(6, 'UTC')",
-             "TIMESTAMP WITH TIME ZONE": "DateTime64(6, 'UTC')", "BLOB": "String", "JSON": "String"}
+             "TIMESTAMP WITH TIME ZONE": "DateTime64(6, 'UTC')", "BLOB": "String", "JSON": "String",
+             "VARCHAR[]": "Array(String)", "INTEGER[]": "Array(Int32)", "BIGINT[]": "Array(Int64)"}
 
     def __init__(self, duck: DuckDb):
         self.start()
@@ -130,7 +134,7 @@ class ClickHouse:
             columns = []
             for name, kind, *_ in duck.db.execute(f"DESCRIBE {table}").fetchall():
                 nulls, values = duck.db.execute(f"SELECT count(*) - count({name}), approx_count_distinct({name}) FROM {table}").fetchone()
-                declared = f"Nullable({self.TYPES.get(kind, kind)})" if nulls else self.TYPES.get(kind, kind)
+                declared = f"Nullable({self.TYPES.get(kind, kind)})" if nulls and "[" not in kind else self.TYPES.get(kind, kind)
                 columns.append(f"{name} LowCardinality({declared})" if kind == "VARCHAR" and values < 10_000 else f"{name} {declared}")
             file = WORK / f"{table}.parquet"
             duck.db.execute(f"COPY (SELECT COLUMNS(*) FROM {table}) TO '{file}'")
