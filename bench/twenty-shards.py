@@ -141,7 +141,7 @@ class Cluster:
         probe = f"-Xms32m -Xmx{self.heaps_mb[role]}m -XX:+PrintCommandLineFlags -version"
         flags = subprocess.check_output([self.minitable, "node", f"--roles={role}", "--listen=0.0.0.0"], text=True,
                                         env=os.environ | {"MINITABLE_JAVA_OPTIONS": probe}, stderr=subprocess.DEVNULL)
-        return ["-XX:+UseZGC", f"-Xms{self.heaps_mb[role]}m"] if "+UseZGC" in flags else []
+        return [f"@{self.arguments.checkout}/bin/jvm/own-machine.options"] if "-ZUncommit" in flags else []
 
     def cores_of(self, role: str) -> list[int]:
         return self.sample_cores if role == "sample" else self.other_cores
