@@ -55,14 +55,16 @@ final class HeapPages {
     }
 
     private static void stayWithin(long readyBytes) {
-        long bytes = Math.min(readyBytes, (long) (PLANNED_SHARE * (double) Runtime.getRuntime().maxMemory()));
+        long bytes = Math.min(readyBytes, (long)
+                (PLANNED_SHARE * (double) Runtime.getRuntime().maxMemory()));
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(bytes));
     }
 
     /** Only Linux shows it. */
     private static Path heapFile() throws IOException {
-        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"), HeapPages::isHeap)) {
+        try (DirectoryStream<Path> descriptors =
+                Files.newDirectoryStream(Path.of("/proc/self/fd"), HeapPages::isHeap)) {
             for (Path descriptor : descriptors) {
                 return descriptor;
             }

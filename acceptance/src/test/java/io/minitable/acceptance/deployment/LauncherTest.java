@@ -1,11 +1,9 @@
 package io.minitable.acceptance.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.awaitility.Awaitility.await;
+
 import io.minitable.acceptance.PortBlock;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
 import java.nio.file.Path;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,14 +70,19 @@ class LauncherTest {
         try (PortBlock ports = PortBlock.reserve();
                 Program node = Program.minitable(
                         folder,
-                        List.of("@" + release.resolve("bin/jvm/own-machine.options"), "-Xms64m", "-XX:SoftMaxHeapSize=64m", "-Xmx400m"),
+                        List.of(
+                                "@" + release.resolve("bin/jvm/own-machine.options"),
+                                "-Xms64m",
+                                "-XX:SoftMaxHeapSize=64m",
+                                "-Xmx400m"),
                         "node",
                         "--roles=sample",
                         "--join=127.0.0.1:" + ports.first(),
                         "--port=" + (ports.first() + 2),
                         "--data-dir=data")) {
             await().atMost(TestCluster.PATIENCE)
-                    .untilAsserted(() -> assertThat(node.output()).contains("The heap's 400 MB are ready", "started as"));
+                    .untilAsserted(
+                            () -> assertThat(node.output()).contains("The heap's 400 MB are ready", "started as"));
         }
     }
 
@@ -92,6 +97,7 @@ class LauncherTest {
     })
     void otherNodesKeepTheirCollector(String javaOptions, String nodeOptions, String collector) throws Exception {
         assertThat(flags(javaOptions, nodeOptions))
-                .contains("+Use" + collector + "GC").doesNotContain("ZUncommit");
+                .contains("+Use" + collector + "GC")
+                .doesNotContain("ZUncommit");
     }
 }

@@ -190,7 +190,9 @@ final class ColumnBand {
     void replace(List<Snapshot> snapshots) {
         filling = true;
         List<Part> added = new ArrayList<>();
-        helpers.inBackground().map(shares(snapshots), rows -> encode(rows, true)).forEach(added::addAll);
+        helpers.inBackground()
+                .map(shares(snapshots), rows -> encode(rows, true))
+                .forEach(added::addAll);
         synchronized (this) {
             applyUpTo(snapshots.stream().mapToLong(Snapshot::at).max().orElse(Long.MIN_VALUE));
             long aliveBefore = state.aliveRows();

@@ -39,7 +39,8 @@ final class Deaths {
         }
         sought.sort(Comparator.comparing(Sought::key));
         List<Key> keys = sought.stream().map(Sought::key).toList();
-        // A backlog makes hundreds of blocks that span the keys, and their times rule out nearly every pair of block and change.
+        // A backlog makes hundreds of blocks that span the keys, and their times rule out nearly every pair of block
+        // and change.
         long[] commits = sought.stream()
                 .mapToLong(each -> each.change.getBeforeTimestamp())
                 .toArray();

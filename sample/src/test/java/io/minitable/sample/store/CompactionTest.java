@@ -160,7 +160,8 @@ class CompactionTest {
             store.snapshot(0, keys);
             var done = new AtomicBoolean();
             List<CompletableFuture<Void>> threads = new ArrayList<>();
-            for (BooleanSupplier step : List.<BooleanSupplier>of(store.shard::applySome, store.shard::mergeSome, store.shard::compactSome)) {
+            for (BooleanSupplier step : List.<BooleanSupplier>of(
+                    store.shard::applySome, store.shard::mergeSome, store.shard::compactSome)) {
                 threads.add(CompletableFuture.runAsync(
                         () -> {
                             while (!done.get()) {

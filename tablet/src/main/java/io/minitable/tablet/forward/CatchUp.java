@@ -107,7 +107,9 @@ final class CatchUp {
         Step furthest = null;
         for (Feed feed : peer.feeds()) {
             Feed.Source source =
-                    feed.hasFrontier() && !running.contains(feed.id().tabletId()) ? feed.source(context.tablets()).orElse(null) : null;
+                    feed.hasFrontier() && !running.contains(feed.id().tabletId())
+                            ? feed.source(context.tablets()).orElse(null)
+                            : null;
             if (source != null) {
                 long from = feed.catchUpFrom(source).orElse(Long.MAX_VALUE);
                 if (from < (furthest == null ? Long.MAX_VALUE : furthest.from)) {

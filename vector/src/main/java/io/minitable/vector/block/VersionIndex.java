@@ -37,7 +37,10 @@ final class VersionIndex {
                 int row = (int) run[i] - 1;
                 if (row < 0) {
                     return;
-                } else if (from <= row && row < to && hashes.get(row) == hash && block.commits().get(row) == commit) {
+                } else if (from <= row
+                        && row < to
+                        && hashes.get(row) == hash
+                        && block.commits().get(row) == commit) {
                     rows.accept(row);
                 }
             }
