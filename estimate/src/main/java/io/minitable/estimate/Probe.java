@@ -263,12 +263,17 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return test.others.stream().anyMatch(Variant::isHalf);
     }
 
+    /** Those whose summaries {@link #judge} always needs. The last is the whole sample. */
+    public List<Variant> firstVariants() {
+        return Trees.append(test.others, Variant.WHOLE);
+    }
+
     /** Why the query must be refused, if it must. The function gives the rows of the {@link #summary} of each of some variants. */
     public Optional<Refusal> judge(
             Function<List<Variant>, List<List<@Nullable Object[]>>> results, Runnable beforeOtherHalves) {
         Function<List<Variant>, List<Summary>> summarize =
                 variants -> results.apply(variants).stream().map(Summary::of).toList();
-        List<Summary> summaries = summarize.apply(Trees.append(test.others, Variant.WHOLE));
+        List<Summary> summaries = summarize.apply(firstVariants());
         Summary whole = summaries.getLast();
         Supplier<List<Summary>> otherHalves = () -> {
             beforeOtherHalves.run();

@@ -16,7 +16,9 @@ class PartitionOwnersTest {
     private static final List<String> PANELS = List.of(
             "SELECT count(DISTINCT rider) FROM trips",
             "SELECT city, count(*), count(DISTINCT rider), count(DISTINCT receipt) FROM trips GROUP BY 1 ORDER BY 1",
-            "SELECT name, count(DISTINCT rider) FROM trips JOIN cities USING (city) GROUP BY 1 ORDER BY 1");
+            "SELECT name, count(DISTINCT rider) FROM trips JOIN cities USING (city) GROUP BY 1 ORDER BY 1",
+            "SELECT receipt, count(*), min(city) FROM trips GROUP BY 1 HAVING count(*) > 1 ORDER BY 2 DESC, 1 LIMIT 20",
+            "SELECT n, count(*), sum(c) FROM (SELECT rider, count(*) n, max(city) c FROM trips GROUP BY 1) t GROUP BY 1 ORDER BY 1");
 
     @Test
     void ownersGiveTheSourcesAnswersThroughChangesAPauseAndADeath() throws Exception {
@@ -33,7 +35,7 @@ class PartitionOwnersTest {
             try (var first = analystOn(cluster, 0);
                     var second = analystOn(cluster, 1)) {
                 check(cluster, first);
-                assertThat(answers(servers, "merge")).isGreaterThanOrEqualTo(4);
+                assertThat(answers(servers, "merge")).isGreaterThanOrEqualTo(4 * PANELS.size());
                 change(cluster, second, 1);
                 check(cluster, second);
                 assertThat(answers(servers, "refresh")).isGreaterThanOrEqualTo(4);

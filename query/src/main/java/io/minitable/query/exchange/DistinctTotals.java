@@ -1,12 +1,16 @@
 package io.minitable.query.exchange;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.common.collect.Streams;
-import io.minitable.estimate.Variant;
+import io.minitable.protocol.ReducedRows;
+import io.minitable.protocol.Reduction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.page.PageCodec;
 import io.minitable.vector.scan.KeyTable;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,22 +30,24 @@ final class DistinctTotals {
     DistinctTotals(DistinctState state, Owners owners) {
         List<SqlType> keyTypes =
                 state.read().fragment().outputs().stream().map(Scalar::type).toList();
-        int figureCount = state.timesSeen().size()
-                * (state.isInParts() ? Variant.subsets().size() : 1);
-        this.like = Page.of(
+        int subsetCount = state.wanted().subsets().size();
+        int figureCount = state.wanted().summaries().size() * subsetCount;
+        this.like = Owners.emptyPage(
                 Stream.concat(keyTypes.stream(), Collections.nCopies(figureCount, SqlType.BIGINT).stream())
-                        .toList(),
-                0,
-                Collections.emptyIterator());
-        this.keyCount = keyTypes.size() - (state.isInParts() ? 1 : 0);
+                        .toList());
+        this.keyCount = keyTypes.size() - (subsetCount > 1 ? 1 : 0);
         this.groups = new KeyTable(keyTypes.subList(0, keyCount));
         this.totals = new long[figureCount][0];
-        owners.ask(state.request(), like).forEach(this::add);
+        owners.ask(List.of(Reduction.getDefaultInstance())).stream()
+                .collect(groupingBy(ReducedRows::getPartition))
+                .values()
+                .forEach(this::add);
     }
 
-    private void add(List<Page> ofOneOwner) {
+    private void add(List<ReducedRows> ofOnePartition) {
         var isAdded = new BitSet();
-        for (Page page : ofOneOwner) {
+        for (ReducedRows rows : ofOnePartition) {
+            Page page = PageCodec.decode(rows.getPage(), like.columns()::get);
             int[] numbers = numbersOf(page);
             int firstFigure = page.columns().size() - totals.length;
             for (int row = 0; row < numbers.length; row++) {

@@ -9,27 +9,23 @@ import io.minitable.core.Settings;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Read;
 import io.minitable.query.fetch.Feed;
-import io.minitable.query.fetch.Shards;
 import io.minitable.query.gather.Rounds;
+import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.function.Scalars;
 import io.minitable.vector.scan.KeyTable;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
+import java.util.List;
 
-/** Chooses, for each read of a gateway, whether owners merge it or the gateway does. Any thread may use it. */
+/**
+ * Finds out, for each read of a gateway, whether it is too large for the gateway to merge. A new read is fetched in the usual way, and
+ * shards give up early if it is large. So a small one pays nothing. Any thread may use it.
+ */
 public final class Exchange {
     /** A gateway merges as many values in about the time that it takes to have owners do so. */
     private static final int DEFAULT_VALUES = 1_000_000;
 
-    /** An owner takes up to this many times those. Each further owner costs every shard a pass over its rows, and a request at each refresh. */
-    private static final int SHARES_OF_AN_OWNER = 4;
-
-    private static final int MAX_OWNERS = 32;
-
-    /** A limit that leaves fewer than one in so many groups spares more than owners would. */
-    private static final int GROUPS_FOR_A_USED_ONE = 10;
+    /** One shard may have more than an even share of a small read. */
+    private static final int MOST_SHARES = 8;
 
     private final long leastValues;
     private final Layouts layouts = new Layouts();
@@ -42,67 +38,41 @@ public final class Exchange {
     public Exchange(long leastValues, MeterRegistry meters) {
         this.leastValues = leastValues;
         this.requests = Counter.builder("minitable.gateway.exchange.partitions")
-                .description("Partitions of large results that sample servers were asked to merge")
+                .description("Partitions of large results that sample servers were asked for")
                 .register(meters);
     }
 
-    /** The rows of the read, as {@link Rounds#fetch} gives them. */
+    /** The rows of the read, as {@link Rounds#fetch} gives them. Those of a large read are {@link LargeGroups}. */
     public Feed fetch(Read.Partial read, long sampleRows, Rounds rounds, ClusterVersion version) {
-        if (sampleRows < leastValues
-                || !(read.gathering() instanceof Gathering.Summarized wanted)
-                || !canPartition(read.fragment())
-                || !Gate.EXCHANGE.isOpenAt(version)) {
+        if (sampleRows < leastValues / 2 || !Gate.EXCHANGE.isOpenAt(version) || !canPartition(read)) {
             return rounds.fetch(read, sampleRows);
         }
-        long usedGroups = usedGroups(read.fragment(), wanted);
-        Map<Integer, DistinctTotals> exchanged = new HashMap<>();
-        for (DistinctState state : DistinctState.allOf(read, wanted)) {
-            totalsOf(state, usedGroups, rounds.shards()).ifPresent(totals -> exchanged.put(state.number(), totals));
+        if (!layouts.knows(read)) {
+            int shares = Math.min(rounds.shards().partsOf(read).size(), MOST_SHARES);
+            var guarded = new GuardedShards(rounds.shards(), read.fragment(), Math.ceilDiv(leastValues, shares));
+            try {
+                return new Rounds(rounds.fewRows(), rounds.standing(), guarded).fetch(read, sampleRows);
+            } catch (MinitableException failure) {
+                if (!failure.is(QueryMethods.TOO_MANY_VALUES)) {
+                    throw failure;
+                }
+            }
         }
-        if (exchanged.isEmpty()) {
-            return rounds.fetch(read, sampleRows);
-        }
-        var rest = new RestOfRead(read, wanted, exchanged);
-        return rest.completing(rounds.fetch(rest.read(), sampleRows));
+        // A read that has come as far as all its groups has passed its spot check.
+        return read.enough().equals(Read.Enough.NONE)
+                ? Feed.of(List.of())
+                : new LargeGroups(new LargeRead(read, sampleRows, rounds, layouts.of(read), leastValues, requests));
     }
 
     /** Each partition evaluates the expressions anew, so they must give the same each time. */
-    private static boolean canPartition(Fragment fragment) {
-        return fragment.having().isEmpty()
-                && fragment.scalars().stream().noneMatch(Scalars::isVolatile)
-                && fragment.outputs().stream().allMatch(key -> KeyTable.canHold(key.type()));
-    }
-
-    /** At most how many groups the query uses. */
-    private static long usedGroups(Fragment fragment, Gathering.Summarized wanted) {
-        Gathering.Leaders leaders = wanted.leaders();
-        Fragment.Top top = fragment.top();
-        return top != null ? top.count() : leaders != null && leaders.rank() != null ? leaders.count() : Long.MAX_VALUE;
-    }
-
-    /** Empty if the gateway is to merge the state itself. */
-    private Optional<DistinctTotals> totalsOf(DistinctState state, long usedGroups, Shards shards) {
-        Layouts.Layout layout = layouts.of(state.read());
-        try {
-            Layouts.Size size = layout.size(() -> state.measure(shards));
-            if (size.values() < leastValues || size.groups() / GROUPS_FOR_A_USED_ONE > usedGroups) {
-                return Optional.empty();
-            }
-            int count = ownersFor(size.values(), shards.partsOf(state.read()).size());
-            requests.increment(count);
-            return Optional.of(new DistinctTotals(state, new Owners(shards, state.read(), state.value(), count)));
-        } catch (MinitableException failure) {
-            if (!Rounds.NoRoom.isCause(failure)) {
-                throw failure;
-            }
-            var _ = layout.set(Layouts.Size.SMALL);
-            return Optional.empty();
-        }
-    }
-
-    /** A power of two, so that gateways which have measured a little apart mostly agree. */
-    private int ownersFor(long values, int shardCount) {
-        long wanted = 2 * Math.ceilDiv(values, SHARES_OF_AN_OWNER * leastValues) - 1;
-        return Integer.highestOneBit(Math.clamp(wanted, 1, Math.min(shardCount, MAX_OWNERS)));
+    private static boolean canPartition(Read.Partial read) {
+        Fragment fragment = read.fragment();
+        Gathering.Summarized summaries = LargeRead.summariesOf(read);
+        return fragment.aggregated()
+                && ((fragment.top() == null && !fragment.outputs().isEmpty())
+                        || (summaries != null && DistinctState.isAmong(summaries)))
+                && fragment.having().isEmpty()
+                && fragment.outputs().stream().allMatch(key -> KeyTable.canHold(key.type()))
+                && fragment.scalars().stream().noneMatch(Scalars::isVolatile);
     }
 }

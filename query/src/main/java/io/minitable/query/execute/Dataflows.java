@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The dataflows of a gateway's final steps, kept from one asking of a panel to the next. It also counts the final steps that they leave to
  * DuckDB. Any thread may use it.
  */
-final class Dataflows {
+public final class Dataflows {
 
     private static final long NANOS_BETWEEN_CHECKS = 20_000_000;
 
@@ -56,7 +56,7 @@ final class Dataflows {
         private volatile long sizeBytes;
     }
 
-    Dataflows(long maxBytes, MeterRegistry meters) {
+    public Dataflows(long maxBytes, MeterRegistry meters) {
         this.meters = meters;
         this.small = newCache(maxBytes / 4, slot -> slot.sizeBytes);
         this.large = newCache(maxBytes - maxBytes / 4 - maxBytes / 8, slot -> slot.sizeBytes);
@@ -79,7 +79,7 @@ final class Dataflows {
     }
 
     /** One run of a dataflow, which nobody else has meanwhile. */
-    final class Loan {
+    public final class Loan {
         private final @Nullable Object key;
         private final Slot slot;
         private boolean isSound = true;
@@ -90,7 +90,7 @@ final class Dataflows {
             slot.dataflow.begin(host);
         }
 
-        Page result(Relation query) {
+        public Page result(Relation query) {
             isSound = false;
             try {
                 Page page = Claimant.run(() -> slot.dataflow.result(query), () -> new Unsupported("memory"));
@@ -103,7 +103,7 @@ final class Dataflows {
         }
 
         /** Call it once. */
-        void giveBack() {
+        public void giveBack() {
             if (key == null) {
                 return;
             }
@@ -133,7 +133,7 @@ final class Dataflows {
     }
 
     /** A dataflow that is not kept. */
-    Loan forOneRun(Dataflow.Host host) {
+    public Loan forOneRun(Dataflow.Host host) {
         return new Loan(null, new Slot(), host);
     }
 
@@ -143,7 +143,7 @@ final class Dataflows {
      * @param key includes the names of the reads, and the number and lineages of their pages
      * @param keptRows how many rows those pages have that have a lineage
      */
-    Loan borrow(Object key, long keptRows, Dataflow.Host host) {
+    public Loan borrow(Object key, long keptRows, Dataflow.Host host) {
         Slot slot = Objects.requireNonNullElseGet(
                 large.getIfPresent(key), () -> small.asMap().computeIfAbsent(key, _ -> new Slot()));
         for (long nanos = NANOS_TO_LOWER + keptRows * NANOS_A_ROW; nanos >= 0; nanos -= NANOS_BETWEEN_CHECKS) {

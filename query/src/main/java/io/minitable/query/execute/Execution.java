@@ -10,6 +10,7 @@ import io.minitable.estimate.Refusal;
 import io.minitable.estimate.Unsettled;
 import io.minitable.planner.Read;
 import io.minitable.protocol.RowBatch;
+import io.minitable.query.exchange.LargeGroups;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.FeedRows;
@@ -56,6 +57,9 @@ final class Execution implements AutoCloseable {
     private final Claim rowsAhead;
 
     private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
+    /** The reads that are no inputs, since only what their owners compute from them is. */
+    private final Map<String, LargeGroups> onOwners = new LinkedHashMap<>();
+
     private final Map<String, Broadcast> sides = new HashMap<>();
     private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
@@ -102,10 +106,50 @@ final class Execution implements AutoCloseable {
         add(read.name(), feed);
     }
 
+    /** Leaves a read's groups with the owners of their partitions, if those can reduce them for the queries that are expected. */
+    void add(Read read, LargeGroups groups, List<Relation> expected) {
+        if (groups.reduced(expected, this::addLate).isPresent()) {
+            onOwners.put(read.name(), groups);
+        } else {
+            add(read, groups.whole());
+        }
+    }
+
+    /** The same query over what the owners have computed. A read that they cannot reduce for it is fetched after all. */
+    private Relation overReductions(Relation query) {
+        Relation reduced = query;
+        for (var read : List.copyOf(onOwners.entrySet())) {
+            Optional<List<Relation>> rest = read.getValue().reduced(List.of(reduced), this::addLate);
+            if (rest.isPresent()) {
+                read.getValue().requireNoRefusalIn(rest.get().getFirst());
+                reduced = rest.get().getFirst();
+            } else {
+                fetchWhole(read.getKey());
+            }
+        }
+        return reduced;
+    }
+
+    private void fetchWhole(String name) {
+        LargeGroups groups = onOwners.remove(name);
+        if (groups != null) {
+            addLate(name, groups);
+        }
+    }
+
+    private void addLate(String name, Feed feed) {
+        changeInputs(() -> inputs.add(name, feed));
+    }
+
     /** Gives a read that was added more rows. */
     void extend(String name, Feed more) {
+        fetchWhole(name);
+        changeInputs(() -> inputs.extend(name, more));
+    }
+
+    private void changeInputs(Runnable change) {
         endRun();
-        inputs.extend(name, more);
+        change.run();
         if (usesEngine) {
             inputs.drainTo(session::load);
         }
@@ -139,7 +183,7 @@ final class Execution implements AutoCloseable {
     /** Starts the last query over the feeds. Its values are still in the engine's forms. */
     Rows start(Relation finalQuery) {
         try {
-            return deferringFailures(finalQuery, this::startAsItIs);
+            return deferringFailures(overReductions(finalQuery), this::startAsItIs);
         } finally {
             endRun();
         }
@@ -147,14 +191,19 @@ final class Execution implements AutoCloseable {
 
     /** Runs a query that others will follow, and ends any earlier one. */
     Rows query(Relation query) {
-        return deferringFailures(query, this::queryAsItIs);
+        return deferringFailures(overReductions(query), this::queryAsItIs);
     }
 
     /**
      * The rows of several such queries. Over many groups they run side by side, each in a dataflow of its own, and the last in the one
      * that has the answer. If any of them fails there, all are run in the usual way, which decides what the failure means.
      */
-    List<List<@Nullable Object[]>> queryAll(List<Relation> queries) {
+    List<List<@Nullable Object[]>> queryAll(List<Relation> written) {
+        // One request then serves them all.
+        onOwners.values().forEach(groups -> {
+            var _ = groups.reduced(written, this::addLate);
+        });
+        List<Relation> queries = written.stream().map(this::overReductions).toList();
         if (queries.size() > 1 && loans.isEmpty()) {
             List<@Nullable Object[]> last = query(queries.getLast()).toList();
             if (loans.isEmpty()) {
@@ -411,6 +460,7 @@ final class Execution implements AutoCloseable {
     void closeFeeds() {
         endRun();
         ofOtherHalves.clear();
+        onOwners.clear();
         failedReads.clear();
         sides.clear();
         rowsAhead.close();

@@ -36,7 +36,13 @@ final class FinalStep {
     private final List<Check> checks;
     private final Map<Variant, Relation> variants = new ConcurrentHashMap<>();
 
-    private record Check(Probe probe, Map<Variant, Relation> summaries) {}
+    private record Check(Probe probe, Map<Variant, Relation> summaries) {
+        List<Relation> summariesIn(List<Variant> variants, PreparedQuery query) {
+            return variants.stream()
+                    .map(variant -> summaries.computeIfAbsent(variant, _ -> probe.summary(variant, query.variables())))
+                    .toList();
+        }
+    }
 
     private FinalStep(Relation finalQuery) {
         this.finalQuery = finalQuery;
@@ -68,6 +74,16 @@ final class FinalStep {
         return step;
     }
 
+    /** What a panel runs if no check refuses it, or has a doubt. */
+    static List<Relation> firstQueries(Relation finalQuery, PreparedQuery query) {
+        FinalStep step = RECENT.get(finalQuery, FinalStep::new);
+        return Trees.append(
+                step.checks.stream()
+                        .flatMap(check -> check.summariesIn(check.probe.firstVariants(), query).stream())
+                        .toList(),
+                step.answer);
+    }
+
     private static int sizeOf(Relation query) {
         long[] bytes = {0};
         var _ = Trees.containsScalar(query, part -> {
@@ -89,11 +105,7 @@ final class FinalStep {
     private static Optional<Refusal> judge(Check check, PreparedQuery query, Execution execution) {
         try {
             return check.probe.judge(
-                    variants -> execution.queryAll(variants.stream()
-                            .map(variant -> check.summaries.computeIfAbsent(
-                                    variant, _ -> check.probe.summary(variant, query.variables())))
-                            .toList()),
-                    execution::fetchOtherHalves);
+                    variants -> execution.queryAll(check.summariesIn(variants, query)), execution::fetchOtherHalves);
         } catch (MinitableException failure) {
             if (!failure.state().code().matches("(21|22|0A).*")) {
                 throw failure;

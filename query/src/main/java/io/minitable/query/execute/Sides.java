@@ -11,6 +11,7 @@ import io.minitable.planner.Layers;
 import io.minitable.planner.Plan;
 import io.minitable.planner.Read;
 import io.minitable.planner.Side;
+import io.minitable.query.exchange.LargeGroups;
 import io.minitable.query.fetch.Feed;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.BroadcastCache;
@@ -121,7 +122,12 @@ record Sides(
 
     private void fetch(Execution execution, Read read, JoinedPlan plan) {
         try {
-            execution.add(read, fetcher.apply(read));
+            Feed feed = fetcher.apply(read);
+            if (feed instanceof LargeGroups groups) {
+                execution.add(read, groups, FinalStep.firstQueries(plan.plan().finalQuery(), query));
+            } else {
+                execution.add(read, feed);
+            }
         } catch (MinitableException failure) {
             if (!DeferFailures.isOfValue(failure)
                     || plan.computesAhead()

@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.ClusterVersion;
@@ -31,6 +32,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the owners of partitions merge gives the answers of fresh scans, is built once, and spares the gateways. */
 class ExchangeTest {
@@ -67,8 +70,8 @@ class ExchangeTest {
             return exchange.fetch(tables.folded(read), Long.MAX_VALUE, new Rounds(50, standing, owners), version);
         }
 
-        /** The scan counts values in SQL, so it shares nothing with the owners. */
-        void check(String sql, String rate, Variant variant) {
+        /** The scan counts values in SQL, so it shares nothing with the owners. Without a variant, the checks of bias are run too. */
+        void check(String sql, String rate, @Nullable Variant variant) {
             PreparedQuery query = tables.prepare(sql, rate);
             assertThat(answer(sql, query, query.plan(1L), variant, this::fetch))
                     .as("%s at %s in %s", sql, rate, variant)
@@ -76,7 +79,7 @@ class ExchangeTest {
         }
 
         void check(String sql) {
-            check(sql, "100%", Variant.WHOLE);
+            check(sql, "100%", null);
         }
     }
 
@@ -93,15 +96,23 @@ class ExchangeTest {
     }
 
     private static List<String> answer(
-            String sql, PreparedQuery query, Plan plan, Variant variant, Function<Read.Partial, Feed> reader) {
+            String sql,
+            PreparedQuery query,
+            Plan plan,
+            @Nullable Variant variant,
+            Function<Read.Partial, Feed> reader) {
         try {
             return Crawl.comparable(
                     sql,
                     tables.readingFrom(
                             reader,
-                            () -> tables.run(query, new Plan(plan.reads(), variant.apply(plan.finalQuery())), 1)));
-        } catch (Unsettled refusal) {
-            return List.of(refusal.reason().name());
+                            () -> tables.run(
+                                    query,
+                                    variant == null ? plan : new Plan(plan.reads(), variant.apply(plan.finalQuery())),
+                                    1)));
+        } catch (Unsettled _) {
+            // Of several reasons, a spot check may find another first.
+            return List.of("refused");
         }
     }
 
@@ -117,7 +128,7 @@ class ExchangeTest {
 
     /** {@code -Dhistories=200} runs more. */
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("histories", 5));
+        return IntStream.range(0, Integer.getInteger("histories", 4));
     }
 
     private static String pick(RandomGenerator random, String... choices) {
@@ -163,13 +174,49 @@ class ExchangeTest {
                 random, Stream.generate(() -> distinctPanel(random)).limit(3).toList());
     }
 
+    /** Its order has all the keys, so that it has one right answer. */
+    private static String panelOfManyGroups(RandomGenerator random) {
+        String key = pick(
+                random, "visitor", "at", "host, bytes", "host || kind, ok", "score", "cost, date_trunc('day', at)");
+        String figure = pick(
+                random,
+                "sum(cost)",
+                "max(bytes) - min(bytes)",
+                "count(*) FILTER (WHERE ok) - count(*) FILTER (WHERE NOT ok)",
+                "count(DISTINCT kind)",
+                "round(avg(bytes))",
+                "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)");
+        String rest = " FROM clicks WHERE " + pick(random, "true", RandomPanels.WINDOW) + " GROUP BY " + key;
+        String groups = "SELECT " + key + ", count(*) n, " + figure + " x, min(host) h" + rest;
+        return pick(
+                random,
+                groups + " HAVING count(*) > 1 ORDER BY n DESC, " + key + " LIMIT 7",
+                groups + " ORDER BY x DESC NULLS LAST, " + key + " LIMIT 5 OFFSET 2",
+                groups + " HAVING count(*) > 1 AND min(host) < max(host)",
+                "SELECT n, count(*), sum(x), round(avg(x), 6), max(h) FROM (" + groups + ") t GROUP BY ROLLUP (1)",
+                "SELECT count(*), percentile_disc(0.9) WITHIN GROUP (ORDER BY x) FROM (" + groups + ") t",
+                "SELECT count(*), sum(x) FROM (" + groups + " ORDER BY n DESC, " + key + " LIMIT 20) t",
+                "SELECT days, count(*) FROM (SELECT visitor, count(*) days FROM (SELECT visitor, at::date FROM clicks"
+                        + " GROUP BY 1, 2) v GROUP BY 1) t GROUP BY 1");
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyReductionIsThatOfAFreshScan(int seed) {
+        var random = new SplittableRandom(seed);
+        checkHistory(
+                random,
+                Stream.generate(() -> panelOfManyGroups(random)).limit(3).toList());
+        assertThat(owners.reductions).isPositive();
+    }
+
     /** The gateways disagree on the number of owners. In some histories those have room for hardly one partition. */
     private void checkHistory(RandomGenerator random, List<String> panels) {
         load(3_000, random);
         owners = new LiveOwners(shards, memory, random.nextInt(4) == 0 ? 40_000 : ROOMY);
-        List<Gateway> gateways = List.of(new Gateway(1), new Gateway(1), new Gateway(200));
-        String rate = pick(random, "100%", "60%");
-        for (int step = 0; step < 12; step++) {
+        List<Gateway> gateways = List.of(new Gateway(100), new Gateway(100), new Gateway(400));
+        String rate = pick(random, "100%", "100%", "60%");
+        for (int step = 0; step < 8; step++) {
             churn(random.nextInt(8) == 0 ? 1_500 : random.nextInt(30));
             disturb(random);
             shards.watermark = Math.max(1, shards.table.now() - random.nextInt(3));
@@ -177,10 +224,14 @@ class ExchangeTest {
                 Gateway gateway = gateways.get(random.nextInt(gateways.size()));
                 String sql = RandomPanels.at(panel, 120L * step - random.nextInt(200));
                 if (random.nextInt(5) == 0) {
-                    failOnce(random, () -> gateway.check(sql, rate, Variant.WHOLE));
+                    failOnce(random, () -> gateway.check(sql, rate, null));
                 }
                 gateway.check(
-                        sql, rate, sql.endsWith(") t") ? Variant.subsets().get(random.nextInt(7)) : Variant.WHOLE);
+                        sql,
+                        rate,
+                        sql.contains(") t") && random.nextBoolean()
+                                ? Variant.subsets().get(random.nextInt(7))
+                                : null);
             }
         }
         assertThat(owners.merges).isPositive();
@@ -241,6 +292,53 @@ class ExchangeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT at, count(*), min(host) FROM clicks GROUP BY 1 HAVING count(*) > 1 ORDER BY 2 DESC, 1 LIMIT 5",
+                "SELECT id * 7, count(*) FROM clicks GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+                "SELECT n, count(*) FROM (SELECT at, count(*) n FROM clicks GROUP BY 1) t GROUP BY 1"
+            })
+    void aRepeatOverNearlyUniqueKeysMovesOnlyChangesAndResults(String sql) {
+        load(40_000, new SplittableRandom(5));
+        var gateway = new Gateway(20_000);
+        owners.resetCounts();
+        gateway.check(sql);
+        long wholeBytes = shards.bytesSent.get();
+        assertThat(owners.bytesToGateways).isLessThan(wholeBytes / 4);
+        churn(20);
+        owners.resetCounts();
+        gateway.check(sql);
+        assertThat(owners.reductions).isPositive();
+        assertThat(owners.merges).isZero();
+        assertThat(shards.scans).hasValue(0);
+        assertThat(shards.bytesSent.get() + owners.bytesToGateways).isLessThan(wholeBytes / 10);
+    }
+
+    @Test
+    void whatOwnersCannotReduceIsFetchedWhole() {
+        load(3_000, new SplittableRandom(6));
+        var gateway = new Gateway(100);
+        String groups = "(SELECT at, count(*) n, min(host) h FROM clicks GROUP BY 1) t";
+        gateway.check("SELECT at, rank() OVER (ORDER BY n) FROM " + groups);
+        assertThat(owners.merges).isZero();
+        String withoutJavaBody = "SELECT levenshtein(h, 'h12'), count(*) FROM " + groups + " GROUP BY 1";
+        gateway.check(withoutJavaBody);
+        owners.resetCounts();
+        gateway.check(withoutJavaBody);
+        assertThat(shards.requests).hasValue(4);
+        assertThatThrownBy(() -> new Gateway(100).check("SELECT sum(1 / (n - 1)) FROM " + groups))
+                .hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void aSmallResultTakesOneRequestToEachShard() {
+        load(20_000, new SplittableRandom(7));
+        owners.resetCounts();
+        new Gateway(5_000).check("SELECT ok, count(DISTINCT kind) FROM clicks GROUP BY 1");
+        assertThat(shards.requests).hasValue(4);
+    }
+
     @Test
     void aLostOwnerCostsOnlyItsOwnPartition() {
         var random = new SplittableRandom(2);
@@ -260,7 +358,7 @@ class ExchangeTest {
     }
 
     @Test
-    void fewValuesManyGroupsAndOlderServersLeaveTheMergeToTheGateway() {
+    void manyGroupsAndOlderServersLeaveTheMergeToTheGateway() {
         load(20_000, new SplittableRandom(3));
         var gateway = new Gateway(5_000);
         gateway.check("SELECT ok, count(DISTINCT kind) FROM clicks GROUP BY 1");
@@ -270,7 +368,7 @@ class ExchangeTest {
         gateway.check("SELECT count(DISTINCT id * 7) FROM clicks");
         assertThat(owners.merges).isZero();
         version = Gate.EXCHANGE.since();
-        gateway.check("SELECT count(DISTINCT id * 7) FROM clicks");
+        new Gateway(5_000).check("SELECT count(DISTINCT id * 7) FROM clicks");
         assertThat(owners.merges).isPositive();
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
 import io.minitable.protocol.RowBatch;
@@ -8,7 +7,6 @@ import io.minitable.protocol.Subscription;
 import io.minitable.query.exchange.PartitionOwner;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
-import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.fragment.Broadcast;
 import java.util.ArrayList;
@@ -30,6 +28,7 @@ final class LiveOwners implements Shards {
     private final boolean[] isPaused = new boolean[SERVERS];
 
     long bytesToGateways;
+    long reductions;
     long merges;
     long refreshes;
 
@@ -41,7 +40,7 @@ final class LiveOwners implements Shards {
     }
 
     private PartitionOwner newServer() {
-        return new PartitionOwner(new StandingResults(keptBytes, memory, new SimpleMeterRegistry()));
+        return new PartitionOwner(keptBytes, memory);
     }
 
     /** One server starts again with nothing. */
@@ -57,6 +56,7 @@ final class LiveOwners implements Shards {
     void resetCounts() {
         shards.resetCounts();
         bytesToGateways = 0;
+        reductions = 0;
         merges = 0;
         refreshes = 0;
     }
@@ -88,10 +88,13 @@ final class LiveOwners implements Shards {
         int server = request.getKey() % SERVERS;
         PartitionOwner.Answer answer = servers.get(isPaused[server] ? (server + 1) % SERVERS : server)
                 .answer(read, request.getValue().getPartition(), shards);
+        reductions += request.getValue().getPartition().getReductionsList().stream()
+                .filter(reduction -> reduction.getOperatorsCount() > 0)
+                .count();
         merges += answer.isRefreshed() ? 0 : 1;
         refreshes += answer.isRefreshed() ? 1 : 0;
         return Feed.of(new Feed.Chunk.Encoded(
-                RowBatch.newBuilder().addAllPages(answer.pages()).build()));
+                RowBatch.newBuilder().addAllReduced(answer.rows()).build()));
     }
 
     private Feed counted(Feed answer) {

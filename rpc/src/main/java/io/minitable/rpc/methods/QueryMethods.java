@@ -60,5 +60,8 @@ public final class QueryMethods {
     /** A replica has not run a query, on the terms that its gateway set. The gateway queues it anew, so no user sees this. */
     public static final SqlState DECLINED = new SqlState("53M02");
 
+    /** A shard's groups are more than its gateway wants to be sent. The gateway looks for another way, so no user sees this. */
+    public static final SqlState TOO_MANY_VALUES = new SqlState("53M03");
+
     private QueryMethods() {}
 }

@@ -103,7 +103,7 @@ public final class Fragments {
                 aggregate.hasFilter() ? Expressions.decode(aggregate.getFilter()) : null);
     }
 
-    private static TopRows.Builder encode(Top top) {
+    static TopRows.Builder encode(Top top) {
         var message = TopRows.newBuilder()
                 .addAllPartition(Expressions.encode(top.partition()))
                 .setCount(top.count());
@@ -115,7 +115,7 @@ public final class Fragments {
         return message;
     }
 
-    private static Top decode(TopRows top) {
+    static Top decode(TopRows top) {
         return new Top(
                 variables(top.getPartitionList()),
                 top.getOrderList().stream()
@@ -125,7 +125,7 @@ public final class Fragments {
                 top.getCount());
     }
 
-    private static List<Variable> variables(List<TypedExpression> expressions) {
+    static List<Variable> variables(List<TypedExpression> expressions) {
         return Expressions.decode(expressions).stream()
                 .map(Variable.class::cast)
                 .toList();

@@ -24,6 +24,13 @@ public final class Variables {
         return variables;
     }
 
+    /** For splitting a finished plan among the owners of partitions, which comes before that. */
+    public static Variables forPartitions() {
+        var variables = new Variables();
+        variables.nextId = FIRST_FOR_EMITTER / 8 * 5;
+        return variables;
+    }
+
     /** One whose variables differ from all that this one and its copies will give. */
     public Variables apart() {
         var variables = new Variables();

@@ -47,6 +47,10 @@ public final class PairLog {
         return all.sizeBytes() == summedBytes ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
     }
 
+    public long pairCount() {
+        return all.pairCount();
+    }
+
     public long sizeBytes() {
         return all.sizeBytes();
     }

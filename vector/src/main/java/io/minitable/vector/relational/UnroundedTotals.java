@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  *   →  Aggregation[s double = sum(n)](Project[n double = c × 33.3](rows)), and stored(s)
  * </pre>
  */
-final class UnroundedTotals {
+public final class UnroundedTotals {
     private static final Set<String> OF_ANY_NUMBERS = Set.of(
             "+", "-", "*", "abs", "case", "coalesce", "nullif", "least", "greatest", "is null", "is distinct from");
 
@@ -43,7 +43,7 @@ final class UnroundedTotals {
 
     private UnroundedTotals() {}
 
-    static Relation retyped(Relation query) {
+    public static Relation retyped(Relation query) {
         return Trees.containsScalar(query, FinalFunction.UNROUNDED::is)
                 ? Trees.rewrite(query, new UnroundedTotals()::operator)
                 : query;

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.rpc.methods.QueryMethods;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -8,7 +9,11 @@ final class GroupLimit {
     /** With fewer groups than this, it is their states that are large, and partitions of groups would not help. */
     static final int MANY_GROUPS = 16 << 10;
 
+    /** A thread's lists and arrays for counting values take up to this, however few those are. */
+    private static final long COUNTING_BYTES = 6 << 20;
+
     private final long maxBytes;
+    private final long maxValues;
     private final Map<Groups, Long> bytesByThread = new ConcurrentHashMap<>();
 
     /** The groups have to be {@linkplain PartitionedGroups partitioned}. */
@@ -18,12 +23,24 @@ final class GroupLimit {
         }
     }
 
-    GroupLimit(long maxBytes) {
+    /** {@code maxValues} is that of the query's subscription. */
+    GroupLimit(long maxBytes, long maxValues) {
         this.maxBytes = maxBytes;
+        this.maxValues = maxValues;
+    }
+
+    /** Fails if a subscriber does not want so many groups and counted values. */
+    static void requireWanted(long groups, long values, long maxValues) {
+        if (maxValues > 0 && 2 * groups + values > maxValues) {
+            throw QueryMethods.TOO_MANY_VALUES.error("a shard has more groups or values than its gateway wants");
+        }
     }
 
     /** Checks one thread's groups, which have been given so many of at most {@code allRows}. */
     void check(Groups groups, long rows, long allRows) {
+        if (maxValues > 0) {
+            requireWanted(groups.size(), Math.max(0, groups.countedBytes() - COUNTING_BYTES) / Long.BYTES, maxValues);
+        }
         if (groups.size() < MANY_GROUPS) {
             return;
         }

@@ -362,6 +362,26 @@ final class Groups {
         return bytes;
     }
 
+    /** The memory of the largest state of counted values. */
+    long countedBytes() {
+        long bytes = 0;
+        for (Accumulator accumulator : accumulators) {
+            bytes = Math.max(bytes, accumulator instanceof ValueTallies values ? values.sizeBytes() : 0);
+        }
+        return bytes;
+    }
+
+    /** About how many counted values a subscriber would be sent. */
+    long countedValues(Workers workers) {
+        long count = 0;
+        for (Accumulator accumulator : accumulators) {
+            count += accumulator instanceof ValueTallies values
+                    ? values.log(workers).pairCount()
+                    : 0;
+        }
+        return count;
+    }
+
     long poolBytes() {
         return pools.stream().mapToLong(StringPool::sizeBytes).sum();
     }

@@ -48,6 +48,7 @@ final class Scan {
     private final Deriver deriver;
     private final MemoryBudget.Account memory;
     private volatile Runnable checkpoint;
+    private long maxValues;
 
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
     Scan(
@@ -65,6 +66,11 @@ final class Scan {
         this.deriver = deriver;
         this.memory = memory;
         this.checkpoint = checkpoint;
+    }
+
+    /** From now on, it gives up on groups as the {@code max_values} of a subscription says. */
+    void wantAtMost(long values) {
+        maxValues = values;
     }
 
     /** The time that its threads have spent on blocks. */
@@ -298,7 +304,7 @@ final class Scan {
     Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes, @Nullable Outsiders outsiders) {
         var layout = new GroupLayout(fragment);
         List<StringPool> pools = StringPool.forResultsOf(fragment);
-        var limit = new GroupLimit(outsiders == null ? room.groupBytes : Long.MAX_VALUE);
+        var limit = new GroupLimit(outsiders == null ? room.groupBytes : Long.MAX_VALUE, maxValues);
         try {
             return runAndMerge(
                             fragment,

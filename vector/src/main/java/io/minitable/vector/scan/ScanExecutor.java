@@ -174,11 +174,13 @@ public final class ScanExecutor {
         /** As above, for a gateway that may want only what has changed. */
         public Results runWithReuse(Fragment fragment, long queryBytes, Subscription subscription) {
             check(fragment);
+            scan.wantAtMost(subscription.getMaxValues());
             try {
                 return differenceFor(fragment, queryBytes, subscription)
                         .orElseGet(() ->
                                 fromKept(fragment, null, queryBytes, all -> results(fragment, all, subscription)));
             } catch (GroupLimit.Exceeded tooMany) {
+                GroupLimit.requireWanted(Integer.MAX_VALUE, 0, subscription.getMaxValues());
                 return ofManyGroups(
                         fragment,
                         named -> runWithReuse(named, queryBytes),
@@ -273,6 +275,10 @@ public final class ScanExecutor {
         }
 
         private Results results(Fragment fragment, Groups groups, Subscription subscription) {
+            if (subscription.getMaxValues() > 0) {
+                GroupLimit.requireWanted(
+                        groups.size(), groups.countedValues(scan.workersFor(0)), subscription.getMaxValues());
+            }
             if (subscription.getMaxGroups() > 0 && groups.size() <= subscription.getMaxGroups()) {
                 var pages = new GroupPages(fragment, scan);
                 return new Results(fragment.results(), pages.whole(groups, subscription.getIsSigned()), !isScanned);

@@ -1,0 +1,136 @@
+package io.minitable.query.exchange;
+
+import io.micrometer.core.instrument.Counter;
+import io.minitable.core.MinitableException;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.Read;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.gather.Rounds;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.tree.Scalar;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that some shard has found large, in one attempt at a query. It measures the read for each way to partition it, and says how many
+ * partitions each takes.
+ *
+ * @param leastValues the size from which owners pay
+ * @param requests counts the partitions that are asked for
+ */
+record LargeRead(
+        Read.Partial read, long sampleRows, Rounds rounds, Layouts.Layout layout, long leastValues, Counter requests) {
+    /** Each further partition costs every shard a pass over its rows, and a request at each refresh. */
+    private static final int MAX_PARTITIONS = 32;
+
+    /** A partition by value takes up to this many times the least size. Several cores merge it. */
+    private static final int SHARES_BY_VALUE = 4;
+
+    /** A limit that leaves fewer than one in so many groups spares more than owners would. */
+    private static final int GROUPS_FOR_A_USED_ONE = 10;
+
+    /** With fewer groups in a bucket, their values would be dealt unevenly. */
+    private static final int EVEN_GROUPS = 16;
+
+    static Gathering.@Nullable Summarized summariesOf(Read.Partial read) {
+        return switch (read.gathering()) {
+            case Gathering.Summarized wanted -> wanted;
+            case Gathering.Filled filled -> filled.then();
+            case null, default -> null;
+        };
+    }
+
+    /** Has the owners of partitions by these keys do something. It is empty if that does not pay, or if they cannot. */
+    <T> Optional<T> byKeys(List<Integer> keys, Function<Owners, T> work) {
+        Fragment fragment = read.fragment();
+        List<Scalar> by = keys.stream().map(fragment.outputs()::get).toList();
+        Gathering.Summarized wanted = summariesOf(read);
+        return unlessRuledOut(keys, () -> {
+            long values = layout.size(keys, () -> measureGroups(by)).values();
+            return owners(read.with(wanted), by, values, leastValues, MAX_PARTITIONS)
+                    .map(work);
+        });
+    }
+
+    private Layouts.Size measureGroups(List<Scalar> by) {
+        Gathering.Summarized wanted = summariesOf(read);
+        List<PartialAggregate> states = wanted == null
+                ? List.of()
+                : DistinctState.allOf(read, wanted).stream()
+                        .map(state -> state.in(read.fragment(), wanted))
+                        .toList();
+        long enoughGroups = MAX_PARTITIONS * leastValues / BucketSample.inAll(0) / shardCount() + EVEN_GROUPS;
+        var bucket = BucketSample.of(
+                read.with(read.fragment().withAggregates(states)),
+                by,
+                (int) Math.min(enoughGroups, Integer.MAX_VALUE),
+                rounds.shards(),
+                _ -> {});
+        long values = bucket.groups() < (long) EVEN_GROUPS * shardCount() ? 0 : bucket.values();
+        return new Layouts.Size(BucketSample.inAll(2 * bucket.groups() + values), 0);
+    }
+
+    /** All the groups. Owners count the distinct values of those states that have many. */
+    Feed fetch() {
+        Gathering.Summarized wanted = summariesOf(read);
+        if (wanted == null) {
+            return rounds.fetch(read, sampleRows);
+        }
+        Map<Integer, DistinctTotals> exchanged = new HashMap<>();
+        for (DistinctState state : DistinctState.allOf(read, wanted)) {
+            unlessRuledOut(state.number(), () -> totalsOf(state))
+                    .ifPresent(totals -> exchanged.put(state.number(), totals));
+        }
+        var rest = new RestOfRead(read, wanted, exchanged);
+        return exchanged.isEmpty()
+                ? rounds.fetch(read, sampleRows)
+                : rest.completing(rounds.fetch(rest.read(), sampleRows));
+    }
+
+    private Optional<DistinctTotals> totalsOf(DistinctState state) {
+        Layouts.Size size = layout.size(state.number(), () -> state.measure(rounds.shards()));
+        Fragment.Top top = read.fragment().top();
+        return top != null && size.groups() / GROUPS_FOR_A_USED_ONE > top.count()
+                ? Optional.empty()
+                : owners(
+                                state.read(),
+                                state.value(),
+                                size.values(),
+                                SHARES_BY_VALUE * leastValues,
+                                Math.min(shardCount(), MAX_PARTITIONS))
+                        .map(owners -> new DistinctTotals(state, owners));
+    }
+
+    /** Their number is a power of two, so that gateways which have measured a little apart mostly agree. */
+    private Optional<Owners> owners(Read.Partial part, List<Scalar> by, long values, long valuesForEach, int most) {
+        if (values < leastValues) {
+            return Optional.empty();
+        }
+        int count = Integer.highestOneBit(Math.clamp(2 * Math.ceilDiv(values, valuesForEach) - 1, 1, most));
+        requests.increment(count);
+        return Optional.of(new Owners(rounds.shards(), part, by, count));
+    }
+
+    private int shardCount() {
+        return rounds.shards().partsOf(read).size();
+    }
+
+    /** What owners have no room or no operator for is left to the gateway. */
+    private <T> Optional<T> unlessRuledOut(Object way, Supplier<Optional<T>> exchange) {
+        try {
+            return exchange.get();
+        } catch (MinitableException failure) {
+            if (!Rounds.NoRoom.isCause(failure)) {
+                throw failure;
+            }
+            layout.ruleOut(way);
+            return Optional.empty();
+        }
+    }
+}
