@@ -1,6 +1,5 @@
 package io.minitable.query.exchange;
 
-
 import io.minitable.estimate.Refusal;
 import io.minitable.planner.SplitAtPartitions;
 import io.minitable.protocol.ReducedRows;

@@ -1,6 +1,5 @@
 package io.minitable.sql.fragment;
 
-
 import io.minitable.protocol.PartialFunction;
 import io.minitable.protocol.Reduction;
 import io.minitable.protocol.TypedExpression;
