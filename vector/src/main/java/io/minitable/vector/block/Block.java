@@ -299,10 +299,10 @@ public final class Block {
         return dictionaryNumbers;
     }
 
-    /** Checks every column. */
+    /** Checks every column that has not been used, which spares its first reader that. */
     public void verify() {
         for (int columnId = hasSiteHashes() ? HASH : -OWN_COLUMNS; columnId < storedColumns(); columnId++) {
-            load(columnId);
+            column(columnId);
         }
     }
 

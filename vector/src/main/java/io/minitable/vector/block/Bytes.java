@@ -70,6 +70,11 @@ public final class Bytes {
         return array;
     }
 
+    /** Whether they are a block's. */
+    boolean isChecked() {
+        return section != null;
+    }
+
     /** As {@link CheckedSection#gather}, if they are checked. Otherwise it does nothing and gives false. */
     boolean gatherChecked(int width, int[] rows, int from, int count, long[] out) {
         if (section != null) {

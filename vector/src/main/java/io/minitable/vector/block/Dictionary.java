@@ -166,7 +166,7 @@ public final class Dictionary {
     /** The code of each row. It takes the lock for a few rows at a time, so that nobody waits long. */
     long[] addAll(ByteValues values) {
         long[] codes = Heap.longs(values.rowCount());
-        var batch = new StringBatch();
+        var batch = new StringBatch(codes.length);
         for (int row = 0; row < codes.length; row++) {
             if (!Bitmaps.get(values.nulls, row)) {
                 batch.add(row, values.arrays[row], values.offsets[row], values.lengths[row]);
@@ -182,7 +182,7 @@ public final class Dictionary {
     /** The code here of each entry of another, which is added if it is new. */
     public long[] addAll(Dictionary other) {
         long[] codes = Heap.longs(other.size);
-        var batch = new StringBatch();
+        var batch = new StringBatch(codes.length);
         for (int code = 0; code < codes.length; code++) {
             batch.add(code, other, code);
             if (batch.isFull() || code == codes.length - 1) {

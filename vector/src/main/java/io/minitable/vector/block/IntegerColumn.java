@@ -84,6 +84,11 @@ public final class IntegerColumn implements BlockColumn {
         return layout.max();
     }
 
+    /** Whether a NULL row is sure to hold {@link #min}, as in a block. In a computed column it may hold anything. */
+    public boolean hasMinAtNulls() {
+        return values.isChecked();
+    }
+
     public long get(int row) {
         return base + Unpacker.at(values, width, row);
     }

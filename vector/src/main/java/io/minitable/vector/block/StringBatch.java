@@ -7,13 +7,27 @@ public final class StringBatch {
     private static final int MAX_STRINGS = 256;
     private static final int FULL_BYTES = 64 << 10;
 
-    final int[] starts = new int[MAX_STRINGS + 1];
-    final int[] hashes = new int[MAX_STRINGS];
-    final int[] codes = new int[MAX_STRINGS];
-    final int[] fetched = new int[MAX_STRINGS];
-    private final int[] places = new int[MAX_STRINGS];
+    final int[] starts;
+    final int[] hashes;
+    final int[] codes;
+    final int[] fetched;
+    private final int[] places;
     byte[] bytes = {};
     int count;
+
+    public StringBatch() {
+        this(MAX_STRINGS);
+    }
+
+    /** For no more than so many strings in all. */
+    public StringBatch(int strings) {
+        int capacity = Math.clamp(strings, 1, MAX_STRINGS);
+        this.starts = Heap.ints(capacity + 1);
+        this.hashes = Heap.ints(capacity);
+        this.codes = Heap.ints(capacity);
+        this.fetched = Heap.ints(capacity);
+        this.places = Heap.ints(capacity);
+    }
 
     /** Adds a copy of a string, with a number by which the caller knows it. */
     public void add(int place, byte[] source, int offset, int length) {
@@ -42,7 +56,7 @@ public final class StringBatch {
     }
 
     public boolean isFull() {
-        return count == MAX_STRINGS || starts[count] >= FULL_BYTES;
+        return count == places.length || starts[count] >= FULL_BYTES;
     }
 
     public boolean lacksCodes() {

@@ -12,7 +12,10 @@ import java.util.List;
 final class Runs {
     /** A run of so many places takes as much memory as one pair that it would have missed does in a page. */
     private static final int PLACES_FOR_A_MISS = 4;
-    /** While all the runs are small they start on less evidence, and on still less if the owners are few. */
+    /**
+     * While all the runs are small they start on less evidence: clearing, merging and listing 32 places takes about as long as one missed
+     * pair. Those of a few owners start on still less, as long as they stay within these bytes.
+     */
     private static final int EARLY_BYTES = 4 << 20;
 
     private static final int EARLY_PLACES_FOR_A_MISS = 32;
@@ -94,8 +97,10 @@ final class Runs {
         long bytesBefore = sizeBytes;
         for (int owner = 0; owner < known; owner++) {
             if (least[owner] <= greatest[owner] && misses[owner] >= MIN_MISSES) {
-                int early = ownerCount < FEW_OWNERS ? FEW_OWNERS : EARLY_PLACES_FOR_A_MISS;
-                long places = (long) misses[owner] * (sizeBytes < EARLY_BYTES ? early : PLACES_FOR_A_MISS);
+                long places = (long) misses[owner] * (sizeBytes < EARLY_BYTES ? EARLY_PLACES_FOR_A_MISS : PLACES_FOR_A_MISS);
+                if (ownerCount < FEW_OWNERS) {
+                    places = Math.max(places, Math.min((long) misses[owner] * FEW_OWNERS, EARLY_BYTES - sizeBytes));
+                }
                 var _ = cover(owner, least[owner], greatest[owner], places, 8);
             }
         }

@@ -41,7 +41,10 @@ final class ColumnValues implements Expression {
                 } else {
                     numbers.gather(batch.rows(), 0, count, out.values);
                 }
-                out.bounded(numbers.min(), numbers.max()).replaceNulls(numbers.min());
+                out.bounded(numbers.min(), numbers.max());
+                if (!numbers.hasMinAtNulls()) {
+                    out.replaceNulls(numbers.min());
+                }
             }
             case FloatColumn numbers -> {
                 if (StoredWords.areScattered(batch)) {

@@ -139,7 +139,7 @@ final class StringPool {
     }
 
     long numberOf(byte[] string) {
-        var one = new StringBatch();
+        var one = new StringBatch(1);
         long[] number = new long[1];
         one.add(0, string, 0, string.length);
         number(one, number);

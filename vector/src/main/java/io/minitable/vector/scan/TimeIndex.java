@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With a period, the times are taken modulo that. So the rows whose age in days is about to rise lie side by side.
  */
-final class TimeIndex {
+final class TimeIndex implements TimeIndexes.Finder {
     private static final int DIGIT_BITS = 12;
     private static final int BUCKETS = 1 << DIGIT_BITS;
 
@@ -101,8 +101,13 @@ final class TimeIndex {
         return low;
     }
 
+    @Override
+    public void keep(Selection selected, IntegerColumn times, ValueSet set, Condition scanned) {
+        selected.keepAmong(rowsOf(times, set));
+    }
+
     /** A bitmap of the rows with one of some times, and perhaps those that are NULL. It may be null for none. */
-    long @Nullable [] rowsOf(IntegerColumn times, ValueSet set) {
+    private long @Nullable [] rowsOf(IntegerColumn times, ValueSet set) {
         ValueSet wanted = set.within(min, max);
         int most = 0;
         for (int run = 0; run < wanted.runs(); run++) {
@@ -143,7 +148,8 @@ final class TimeIndex {
         bitmap[row >>> 6] ^= (first <= time && time <= last ? 1L : 0L) << row;
     }
 
-    int sizeBytes() {
+    @Override
+    public int sizeBytes() {
         return Character.BYTES * (starts.length + rows.length);
     }
 }

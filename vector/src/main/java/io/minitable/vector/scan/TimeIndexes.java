@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a window, or the few at its edge, in blocks whose times are in no order, where the bounds rule out no
- * block. An index takes two bytes a row, and serves every panel. Any thread may use this.
+ * Finds the rows of a window, or the few at its edge, in blocks that their bounds do not rule out. An index takes
+ * two bytes a row, or next to nothing where the times follow the keys, and serves every panel. Any thread may use this.
  */
 final class TimeIndexes {
 
@@ -23,9 +23,17 @@ final class TimeIndexes {
     private static final int MIN_BLOCKS = 8;
 
     private final long maxBytes;
-    private final Cache<Place, TimeIndex> indexes;
+    private final Cache<Place, Finder> indexes;
 
     private record Place(long blockId, Variable column, long period) {}
+
+    /** What is kept for one column of one block. */
+    sealed interface Finder permits StretchBounds, TimeIndex {
+        /** Keeps the rows whose time is in a set, and perhaps those that are NULL. {@code scanned} does that by reading them. */
+        void keep(Selection rows, IntegerColumn times, ValueSet set, Condition scanned);
+
+        int sizeBytes();
+    }
 
     TimeIndexes(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -33,7 +41,7 @@ final class TimeIndexes {
                 .executor(Runnable::run)
                 .expireAfterAccess(ShapeCache.IDLE_LIMIT)
                 .maximumWeight(maxBytes)
-                .<Place, TimeIndex>weigher((_, index) -> index.sizeBytes())
+                .<Place, Finder>weigher((_, index) -> index.sizeBytes())
                 .build();
     }
 
@@ -49,10 +57,11 @@ final class TimeIndexes {
         return (IntegerColumn) Source.stored(block, column);
     }
 
-    /** Whether indexes would spare enough, and would all stay in the cache beside those of other columns. */
+    /** Whether indexes would spare enough, and would all stay in the cache beside those of other columns. Dates are as narrow as an index, and are scanned. */
     boolean pay(List<Slice> slices, Variable column, ValueSet set) {
         long blocks = slices.stream()
                 .map(Slice::block)
+                .filter(block -> timesOf(block, column).width() > Character.BYTES)
                 .filter(block -> straddles(block, timesOf(block, column), set))
                 .count();
         return blocks >= MIN_BLOCKS && blocks * Block.MAX_ROWS * Character.BYTES <= maxBytes / 2;
@@ -80,11 +89,11 @@ final class TimeIndexes {
                 boolean isWorthIndex = period == 0
                         ? straddles(block, stored, set)
                         : block.rowCount() >= MIN_ROWS && !set.hasAll(0, period - 1);
-                TimeIndex index = isWorthIndex ? indexOf(new Place(block.id(), column, period), stored) : null;
+                Finder index = isWorthIndex ? indexOf(new Place(block.id(), column, period), stored) : null;
                 if (index == null) {
                     scanned.keep(rows);
                 } else {
-                    rows.keepAmong(index.rowsOf(stored, set));
+                    index.keep(rows, stored, set, scanned);
                     rows.keepNulls(stored.nulls(), false);
                 }
             }
@@ -92,11 +101,16 @@ final class TimeIndexes {
     }
 
     /** Null if there is no room. Making an index costs many scans of its block, so none is made only to push out another. */
-    private @Nullable TimeIndex indexOf(Place place, IntegerColumn times) {
-        TimeIndex known = indexes.getIfPresent(place);
+    private @Nullable Finder indexOf(Place place, IntegerColumn times) {
+        Finder known = indexes.getIfPresent(place);
         return known != null || sizeBytes() > maxBytes - maxBytes / 16
                 ? known
-                : indexes.get(place, _ -> new TimeIndex(times, place.period));
+                : indexes.get(place, _ -> finderOf(times, place.period));
+    }
+
+    private static Finder finderOf(IntegerColumn times, long period) {
+        StretchBounds bounds = period == 0 ? StretchBounds.of(times) : null;
+        return bounds == null ? new TimeIndex(times, period) : bounds;
     }
 
     long sizeBytes() {
