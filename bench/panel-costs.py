@@ -43,14 +43,17 @@ def process_nanos(pid: int) -> int:
 
 
 class Role:
-    """The CPU of a role's nodes, less what they use when nobody asks them anything."""
+    """The CPU of a role's nodes, less what they use in the idlest of some seconds. Work that ends meanwhile would flatter them."""
 
     def __init__(self, name: str):
         self.pids = [int(file.read_text()) for file in WORK.glob(f"cluster/run/{name}-*/pid")]
         self.idle_share = 0.0
+        self.idle_share = min(self.share_of_a_second() for _ in range(8))
+
+    def share_of_a_second(self) -> float:
         began = self.millis()
-        time.sleep(3)
-        self.idle_share = (self.millis() - began) / 3000
+        time.sleep(1)
+        return (self.millis() - began) / 1000
 
     def millis(self) -> float:
         return sum(map(process_nanos, self.pids)) / 1e6 - time.monotonic() * 1000 * self.idle_share

@@ -97,7 +97,8 @@ final class Runs {
         long bytesBefore = sizeBytes;
         for (int owner = 0; owner < known; owner++) {
             if (least[owner] <= greatest[owner] && misses[owner] >= MIN_MISSES) {
-                long places = (long) misses[owner] * (sizeBytes < EARLY_BYTES ? EARLY_PLACES_FOR_A_MISS : PLACES_FOR_A_MISS);
+                long places =
+                        (long) misses[owner] * (sizeBytes < EARLY_BYTES ? EARLY_PLACES_FOR_A_MISS : PLACES_FOR_A_MISS);
                 if (ownerCount < FEW_OWNERS) {
                     places = Math.max(places, Math.min((long) misses[owner] * FEW_OWNERS, EARLY_BYTES - sizeBytes));
                 }

@@ -31,7 +31,8 @@ class TimeIndexesTest {
         Block block = new TestShard(SCHEMA)
                 .put(IntStream.range(0, ROWS)
                         .mapToObj(id -> {
-                            boolean isNull = random.nextDouble(100) < nullPercent || (nullPercent > 0 && id / 1000 == 3);
+                            boolean isNull =
+                                    random.nextDouble(100) < nullPercent || (nullPercent > 0 && id / 1000 == 3);
                             long time = random.nextDouble(100) < strayPercent
                                     ? random.nextLong(1_000_000)
                                     : id % (ROWS / 2) * 100L + random.nextLong(500);
@@ -63,6 +64,8 @@ class TimeIndexesTest {
 
             assertThat(Bitmaps.rows(frame.detach())).isEqualTo(expected);
         }
-        assertThat(indexes.sizeBytes() < ROWS / 10).as("bounds stand in for an index").isEqualTo(isOrdered);
+        assertThat(indexes.sizeBytes() < ROWS / 10)
+                .as("bounds stand in for an index")
+                .isEqualTo(isOrdered);
     }
 }
