@@ -19,11 +19,13 @@ import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.Spools;
 import io.minitable.query.fetch.Trace;
+import io.minitable.query.gather.StandingUpkeep;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.scheduling.PageSource;
@@ -67,9 +69,10 @@ public final class OwnerService {
                 environment.memory().setAside(environment.settings(), "sample.partition_memory", 5),
                 environment.memory());
         this.background = environment.newBackgroundWorker("sample-standby", 1);
+        new StandingUpkeep(environment, owner.standing(), fetcher, new WatermarkReader(environment, cluster)).start();
         this.refreshes = answeredBy("refresh", environment.meters());
         this.merges = answeredBy("merge", environment.meters());
-        Gauge.builder("minitable.sample.partition.bytes", owner::sizeBytes)
+        Gauge.builder("minitable.sample.partition.bytes", owner.standing()::sizeBytes)
                 .description("Memory of the partitions of large results that this server owns")
                 .register(environment.meters());
     }

@@ -65,8 +65,7 @@ public final class PartitionOwner {
                 !isRefreshed && answers.stream().allMatch(Answer::isBuilt));
     }
 
-    /** Of the merged groups. */
-    long sizeBytes() {
-        return standing.sizeBytes();
+    StandingResults standing() {
+        return standing;
     }
 }

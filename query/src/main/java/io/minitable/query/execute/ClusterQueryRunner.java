@@ -68,7 +68,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                         watermarks,
                         new Preparer(meters),
                         settings.orZero().count("gateway.dimension_rows", 3_000_000)),
-                new PlanRunner(environment, engines, samples, source),
+                new PlanRunner(environment, engines, samples, source, watermarks),
                 new VainLookups(),
                 QueryRun.Meters.in(meters));
         PanelRehearsal.beginIfWorthIt(

@@ -18,7 +18,9 @@ import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.gather.Rounds;
 import io.minitable.query.gather.StandingResults;
+import io.minitable.query.gather.StandingUpkeep;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Relation;
@@ -41,13 +43,19 @@ final class PlanRunner {
 
     record Answered(Answer answer, Freshness freshness) {}
 
-    PlanRunner(Environment environment, Engines engines, SampleFetcher samples, SourceReader source) {
+    PlanRunner(
+            Environment environment,
+            Engines engines,
+            SampleFetcher samples,
+            SourceReader source,
+            WatermarkReader watermarks) {
         Settings settings = environment.settings();
         this.engines = engines;
         this.samples = samples;
         this.source = source;
         this.standing = new StandingResults(environment.memory(), settings, environment.meters());
         this.exchange = new Exchange(settings, environment.meters());
+        new StandingUpkeep(environment, standing, samples, watermarks).start();
         this.reader = new PlanReader(engines, settings, environment.meters());
         this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
     }

@@ -1,14 +1,15 @@
 package io.minitable.query.gather;
 
 import io.minitable.core.KeyRange;
+import io.minitable.planner.Read;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.tree.Table;
 import io.minitable.vector.standing.MergedGroups;
 import io.minitable.vector.standing.Resolution;
 import io.minitable.vector.standing.SummaryColumns;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,24 @@ final class StandingResult {
         }
     }
 
-    record Fetch(Table.Stored table, List<KeyRange> parts, Fragment fragment, long watermark, long endNanos) {}
+    /** The read has the fragment that the shards were sent. */
+    record Fetch(Read.Partial read, List<KeyRange> parts, long watermark, long endNanos) {
+        Fragment fragment() {
+            return read.fragment();
+        }
+    }
+
+    /** The latest fetch, if nobody is visiting and the groups take at least so many bytes. */
+    Optional<Fetch> idleFetch(long leastBytes) {
+        if (!lock.tryLock()) {
+            return Optional.empty();
+        }
+        try {
+            return copy == null || sizeBytes() < leastBytes ? Optional.empty() : Optional.ofNullable(copy.latest);
+        } finally {
+            lock.unlock();
+        }
+    }
 
     void noteLackOfRoom() {
         lackedRoom = true;

@@ -2,12 +2,14 @@ package io.minitable.query.gather;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Sampling;
 import io.minitable.core.Settings;
@@ -18,19 +20,29 @@ import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.scan.ShapeCache;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A gateway's {@link StandingResult}s, within a bound on their memory. Any thread may use it. */
 public final class StandingResults {
+    private static final Logger LOG = LoggerFactory.getLogger(StandingResults.class);
+
     /** Every shard's copy and the merged rows, with room to grow. */
     private static final int BYTES_FOR_A_VALUE = 24;
 
     private static final int BYTES_FOR_A_GROUP = 64;
+
+    /** Less is sent and merged again in a few milliseconds. */
+    private static final int LEAST_BYTES_KEPT_UP = 256 << 10;
 
     /** So that a few large builds finish, instead of many running out of memory together. */
     private final Semaphore largeBuilds = new Semaphore(2, true);
@@ -87,6 +99,27 @@ public final class StandingResults {
     Visit visit(Read.Partial read, Shards shards) {
         return new Visit(
                 this, cache.claim(scopeOf(read), Shape.of(read.fragment()), StandingResult::new), read, shards);
+    }
+
+    /**
+     * Updates each large result that was last fetched between two times ago, as long as that has cost less than building it did.
+     *
+     * @param latest gives a read's shards at the latest watermark
+     */
+    public void keepUp(Range<Duration> ages, Function<Read.Partial, Shards> latest) {
+        for (ShapeCache<StandingResult>.Entry entry : cache.entriesOf(_ -> true)) {
+            Optional<Read.Partial> due = entry.value()
+                    .idleFetch(LEAST_BYTES_KEPT_UP)
+                    .filter(fetch -> ages.contains(Duration.ofNanos(System.nanoTime() - fetch.endNanos())))
+                    .map(StandingResult.Fetch::read);
+            if (due.isPresent() && entry.isWorthUpkeep()) {
+                try (var visit = new Visit(this, entry, due.get(), latest.apply(due.get()))) {
+                    visit.keepUp();
+                } catch (MinitableException failure) {
+                    LOG.debug("An idle result was not updated", failure);
+                }
+            }
+        }
     }
 
     /** Whether the read would probably start from kept groups. */

@@ -73,6 +73,7 @@ final class Visit implements AutoCloseable {
     private long pairBytes;
 
     private boolean isLargeBuild;
+    private boolean isUpkeep;
 
     Visit(StandingResults owner, ShapeCache<StandingResult>.Entry entry, Read.Partial read, Shards shards) {
         this.owner = owner;
@@ -158,15 +159,34 @@ final class Visit implements AutoCloseable {
         if (leavesRows.getAsBoolean()) {
             return null;
         }
-        if (!merge(replies, parts.size(), copy, fragment)) {
+        if (!merge(replies, parts, copy, fragment)) {
             result.hasCancellingSums = true;
             return update(replies, fragment, maxGroups, summaries);
         }
-        copy.earliestWatermark = Math.min(copy.earliestWatermark, shards.watermark());
-        copy.latest = replies.has(Reply::isRows)
-                ? null
-                : new Fetch(read.table(), parts, fragment, shards.watermark(), System.nanoTime());
         return copy;
+    }
+
+    /** Brings the groups to the shards' watermark with the parameters that they have, for no query. If that is dear, it drops them. */
+    void keepUp() {
+        isUpkeep = true;
+        Copy copy = result.copy;
+        List<KeyRange> parts = shards.partsOf(read);
+        if (copy == null || !shards.giveDifferences() || !canUpdate(copy, parts)) {
+            return;
+        }
+        Fragment fragment = requireNonNull(copy.latest).fragment();
+        try (var replies = new Replies(read.with(fragment), shards)) {
+            ask(replies, IntStream.range(0, parts.size()), copy, fragment, Integer.MAX_VALUE);
+            if (replies.has(Reply::isWhole)) {
+                result.forgetGroups();
+            } else {
+                boolean _ = merge(replies, parts, copy, fragment);
+            }
+        }
+    }
+
+    private boolean canUpdate(Copy copy, List<KeyRange> parts) {
+        return copy.latest != null && copy.earliestWatermark > shards.wrongUntil(read) && copy.groups.follow(parts);
     }
 
     /** The kept groups if they can be updated, and otherwise empty ones. */
@@ -175,11 +195,7 @@ final class Visit implements AutoCloseable {
                 && !result.hasCancellingSums
                 && fragment.aggregates().stream().allMatch(PartialAggregate::isAdditive);
         Copy copy = result.copy;
-        if (copy != null
-                && copy.latest != null
-                && copy.earliestWatermark > shards.wrongUntil(read)
-                && copy.groups.isSigned() == isSigned
-                && copy.groups.follow(parts)) {
+        if (copy != null && copy.groups.isSigned() == isSigned && canUpdate(copy, parts)) {
             return copy;
         }
         result.forgetGroups();
@@ -198,7 +214,10 @@ final class Visit implements AutoCloseable {
         return latest != null
                 && latest.endNanos() - arrivalNanos > 0
                 && !copy.groups.hasChanges()
-                && latest.equals(new Fetch(read.table(), parts, fragment, shards.watermark(), latest.endNanos()));
+                && latest.watermark() == shards.watermark()
+                && latest.parts().equals(parts)
+                && latest.read().table().equals(read.table())
+                && latest.fragment().equals(fragment);
     }
 
     /** Asks some shards for the difference from the copy's version, or for everything if it has none. */
@@ -230,13 +249,17 @@ final class Visit implements AutoCloseable {
     }
 
     /** It drops the groups if it fails, or if they are no longer sure, and then gives false. */
-    private boolean merge(Replies replies, int shardCount, Copy copy, Fragment fragment) {
+    private boolean merge(Replies replies, List<KeyRange> parts, Copy copy, Fragment fragment) {
         boolean isMerged = false;
         try {
-            List<GroupChanges> answers = IntStream.range(0, shardCount)
+            List<GroupChanges> answers = IntStream.range(0, parts.size())
                     .mapToObj(shard -> changesOf(replies.of(shard), fragment))
                     .toList();
             isMerged = Claimant.run(() -> apply(answers, copy), Visit::noRoom);
+            copy.earliestWatermark = Math.min(copy.earliestWatermark, shards.watermark());
+            copy.latest = replies.has(Reply::isRows)
+                    ? null
+                    : new Fetch(read.with(fragment), parts, shards.watermark(), System.nanoTime());
             return isMerged;
         } finally {
             answerBytes = 0;
@@ -310,7 +333,11 @@ final class Visit implements AutoCloseable {
             } else if (copy != null && !copy.groups.isWorthKeeping()) {
                 result.forgetGroups();
             }
-            entry.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
+            if (isUpkeep) {
+                entry.weighUpkeep(result.sizeBytes() - startBytes, System.nanoTime() - startNanos);
+            } else {
+                entry.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
+            }
             if (copy != null && entry.isEvicted()) {
                 copy.loan.disown(copy.groups.sizeBytes());
             }

@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Range;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Column;
@@ -289,6 +290,28 @@ class StandingResultsTest {
         gateway.check(sql);
         assertThat(shards.scans).hasValue(2);
         assertThat(shards.bytesSent).hasValueLessThan(wholeBytes / 20);
+    }
+
+    @Test
+    void aLargeResultThatNobodyAsksForOutlastsTheShardsHistory() {
+        String large = "SELECT id, count(DISTINCT visitor) FROM clicks GROUP BY 1";
+        String small = "SELECT kind, count(*) FROM clicks GROUP BY 1";
+        load(20_000, new SplittableRandom(13));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        gateway.fetch(large).close();
+        gateway.fetch(small).close();
+        churn(20);
+        shards.resetCounts();
+        gateway.rounds.standing().keepUp(Range.all(), _ -> shards);
+        assertThat(shards.requests).hasValue(3);
+        shards.fold(0);
+        churn(20);
+
+        double wholes = gateway.answers("whole");
+        gateway.check(large);
+        assertThat(gateway.answers("whole")).isEqualTo(wholes);
+        gateway.check(small);
+        assertThat(gateway.answers("whole")).isEqualTo(wholes + 3);
     }
 
     @Test

@@ -107,14 +107,14 @@ public final class ShapeCache<V> {
         }
 
         /** Whether keeping it up while nobody asks has so far cost less than it is likely to save. */
-        boolean isWorthUpkeep() {
+        public boolean isWorthUpkeep() {
             synchronized (ShapeCache.this) {
                 return !isIdle(System.nanoTime()) && upkeepNanos <= buildNanos / (uses > 1 ? 1 : 8);
             }
         }
 
         /** As {@link #weigh}, for work that no query has asked for. */
-        void weighUpkeep(long moreBytes, long spentNanos) {
+        public void weighUpkeep(long moreBytes, long spentNanos) {
             synchronized (ShapeCache.this) {
                 upkeepNanos += spentNanos;
                 resize(sizeBytes - ENTRY_BYTES + moreBytes, System.nanoTime());
@@ -209,7 +209,7 @@ public final class ShapeCache<V> {
         }
     }
 
-    synchronized List<Entry> entriesOf(Predicate<Object> scopes) {
+    public synchronized List<Entry> entriesOf(Predicate<Object> scopes) {
         return entries.entrySet().stream()
                 .filter(form -> scopes.test(form.getKey().scope))
                 .flatMap(form -> form.getValue().stream())
