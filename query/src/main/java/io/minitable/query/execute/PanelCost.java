@@ -67,6 +67,11 @@ final class PanelCost {
                 rerun.nanos().orElseGet(() -> family.rerun.nanos().orElse(0)));
     }
 
+    /** What it should cost if the shards keep nothing of it. */
+    long buildNanos() {
+        return Math.max(repeatNanos(), family.build.nanos().orElse(0));
+    }
+
     void reran(long nanos) {
         rerun.add(nanos);
         family.rerun.add(nanos);

@@ -12,10 +12,12 @@ import io.minitable.core.SqlState;
 import io.minitable.estimate.Unsettled;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.SampleView;
+import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.SourceChanged;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.Histogram;
+import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.concurrent.TimeUnit;
@@ -130,7 +132,7 @@ final class QueryRun implements AutoCloseable {
                         attempts().refused();
                     }
                     context.cancellation().check();
-                    if (older != null) {
+                    if (older != null && !isWorthAnotherAttempt(failure)) {
                         return deliver(older);
                     }
                     RetryCause cause = RetryCause.of(failure).orElseThrow(() -> failure);
@@ -140,6 +142,12 @@ final class QueryRun implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Whether the try for a younger answer goes on after a failure. */
+    private boolean isWorthAnotherAttempt(MinitableException failure) {
+        return failure instanceof ShardWork.Aged
+                || (failure.is(QueryMethods.DECLINED) && attempts().isWorthARebuild());
     }
 
     private boolean missedTails() {
@@ -209,6 +217,10 @@ final class QueryRun implements AutoCloseable {
             case OVERFLOW -> prepareAgain();
             case AGE_UNDERSTATED -> allowanceMillis = ((AnswerAge.Understated) failure).allowanceMillis();
             case NO_ROOM -> hasRoom = false;
+            case AGED -> {
+                releaseSource();
+                attempts().aged();
+            }
             case DECLINED -> {
                 releaseSource();
                 attempts().declined();

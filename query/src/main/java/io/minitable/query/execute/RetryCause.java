@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.SampleFetcher;
+import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.SourceChanged;
 import io.minitable.query.gather.Rounds;
 import io.minitable.rpc.methods.QueryMethods;
@@ -23,6 +24,8 @@ enum RetryCause {
     NO_ROOM(1),
     /** The attempt took so long that its answer would be stale. */
     OUTLASTED(3),
+    /** It waited long for another query's fetch of the same groups. {@link SampleAttempts} bounds these. */
+    AGED(Integer.MAX_VALUE),
     /** A shard would not run it on the terms of its lane. The limit on waiting bounds these. */
     DECLINED(Integer.MAX_VALUE),
     /** No replica of some shard answered. The query's patience bounds these. */
@@ -45,6 +48,7 @@ enum RetryCause {
                     case SourceChanged _ -> SOURCE_CHANGED;
                     case AnswerAge.Understated _ -> AGE_UNDERSTATED;
                     case Rounds.NoRoom _ -> NO_ROOM;
+                    case ShardWork.Aged _ -> AGED;
                     case Freshness.Outlasted _ -> OUTLASTED;
                     case SampleFetcher.Unanswered _ -> UNANSWERED;
                     case MinitableException _ when failure.is(QueryMethods.DECLINED) -> DECLINED;

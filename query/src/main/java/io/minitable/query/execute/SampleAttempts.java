@@ -46,6 +46,9 @@ final class SampleAttempts implements AutoCloseable {
     /** The rerun of a build of 10 s has all the changes of that time, and may be worth another. That ends once a run is not so many times quicker than the one before. */
     private static final int SPEED_UP_OF_A_RERUN = 4;
 
+    /** So often a query that has waited for another's fetch starts over at a new watermark. In an overload it would never get its turn. */
+    private static final int MAX_AGINGS = 2;
+
     /** A queue stands once its first query has waited for this part of the staleness limit. */
     private static final int WAITS_IN_A_LIMIT = 4;
 
@@ -62,6 +65,7 @@ final class SampleAttempts implements AutoCloseable {
     private Duration waited = Duration.ZERO;
     private @Nullable MinitableException unanswered;
     private boolean hasJoinedBuild;
+    private int agings;
     private long firstWatermark = Long.MAX_VALUE;
     private long earlierRunNanos = Long.MAX_VALUE;
     private final boolean hadSnapshot;
@@ -147,7 +151,12 @@ final class SampleAttempts implements AutoCloseable {
             chosen = new WatermarkChoice.Chosen(chosen.reading(), Math.max(most, firstWatermark));
         }
         firstWatermark = Math.min(firstWatermark, chosen.watermark());
-        return choice.viewAt(chosen, new ShardWork(terms(), isSuspect, lane.isCheap() ? turn : null));
+        var work = new ShardWork(terms(), isSuspect, lane.isCheap() ? turn : null);
+        // Its other reads are done again too, so those must be cheap.
+        if (agings < MAX_AGINGS && ownSnapshot().isEmpty() && context.trace().equals(Trace.NONE)) {
+            work.limitQueueing(Duration.ofMillis(OLD_MILLIS).plusNanos(2 * cost.rerunNanos()));
+        }
+        return choice.viewAt(chosen, work);
     }
 
     private Lane chooseLane() {
@@ -241,6 +250,23 @@ final class SampleAttempts implements AutoCloseable {
         purpose = Purpose.REFRESH;
         choice.renewPatience();
         return isWorthIt;
+    }
+
+    /** Ends an attempt whose watermark has aged while it waited for another query. */
+    void aged() {
+        agings++;
+        close();
+        choice.renewPatience();
+    }
+
+    /**
+     * Whether a rerun that a shard has declined should build instead. That pays if the answer in hand is old from waiting, as for a paused
+     * server, and not from its own work.
+     */
+    boolean isWorthARebuild() {
+        return purpose == Purpose.REFRESH
+                && cost.buildNanos() < earlierRunNanos / SPEED_UP_OF_A_RERUN
+                && turnsIn(Lane.REBUILD).waiting() == 0;
     }
 
     /** Ends an attempt that a shard has declined. There is always another, until the query has waited for too long. */

@@ -51,6 +51,7 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
 
     @Override
     public void queueFor(Lock lock) {
+        long sinceNanos = System.nanoTime();
         while (!Uninterruptibles.tryLockUninterruptibly(lock, CHECK_INTERVAL)) {
             cancellation.check();
             view.requireWanted();
@@ -59,6 +60,10 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
                     && view.work().elapsedNanos() > LONGEST_REFRESH.toNanos()) {
                 throw QueryMethods.DECLINED.error("another query is building the same groups");
             }
+        }
+        if (view.work().startsOverAfter(Duration.ofNanos(System.nanoTime() - sinceNanos))) {
+            lock.unlock();
+            throw new ShardWork.Aged();
         }
     }
 }

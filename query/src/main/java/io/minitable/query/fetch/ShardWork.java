@@ -1,8 +1,11 @@
 package io.minitable.query.fetch;
 
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.scheduling.Turns;
 import io.minitable.scheduling.WorkClock;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +25,7 @@ public final class ShardWork {
     private final Map<Long, Long> repeatNanosByShard = new HashMap<>();
     private final AtomicInteger openResults = new AtomicInteger();
     private boolean hasBuilt;
+    private volatile Duration longestQueueing = ChronoUnit.FOREVER.getDuration();
 
     /**
      * A shard declines a query that it cannot run on these.
@@ -42,6 +46,22 @@ public final class ShardWork {
         this.turn = turn;
         this.terms = terms;
         this.isSuspect = isSuspect;
+    }
+
+    /** The attempt has waited for another query while its watermark aged, and one at a new watermark need not wait. */
+    public static final class Aged extends MinitableException {
+        Aged() {
+            super(SqlState.UNAVAILABLE, "the query has waited for another that fetched the same groups", null);
+        }
+    }
+
+    /** Has the attempt fail with {@link Aged} once it has waited for another query for longer than this. */
+    public void limitQueueing(Duration limit) {
+        longestQueueing = limit;
+    }
+
+    boolean startsOverAfter(Duration queueing) {
+        return queueing.compareTo(longestQueueing) > 0;
     }
 
     public Terms terms() {
