@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Gets one shard's answer to a request from whichever replica gives it first. No replica is given up while it is merely slow.
  *
  * <p>The second is asked in two steps. A <i>look-up</i> lets it answer only if that takes no scan, as a difference never does. It is sent
- * when the first is {@linkplain Stragglers late} or silent. The second is asked to scan only beside a first that stays silent.
+ * when the first is {@linkplain Stragglers late} or silent. The second is asked to scan only beside a first that stays
+ * silent, or that is late with a scan that the other shards have finished.
  */
 final class ShardRead {
     /** The replicas are looked at this often at first, and then ever more rarely. */
@@ -66,7 +67,7 @@ final class ShardRead {
 
     private static final long LAST_WAIT_MILLIS = 300;
 
-    /** How many times slower than the other a replica may be before requests move: those that cost the other no more, and the rest. */
+    /** How many times slower than the other a replica may be before requests move: those that need nothing kept, and the rest. */
     private static final double TOLERATED_IF_FREE = 1.25;
 
     private static final double TOLERATED_IF_KEPT = 2;
@@ -82,7 +83,7 @@ final class ShardRead {
     private final List<RemoteQuery> running = new ArrayList<>();
     private final List<MinitableException> failures = new ArrayList<>();
 
-    /** The replica that it went to stays untried, and a failure means only no. */
+    /** The early request to the next replica. That one stays untried, and a failure means only no. */
     private @Nullable RemoteQuery lookUp;
 
     /** The first choice, which should keep the shape, until it has been asked a second time. */
@@ -98,6 +99,9 @@ final class ShardRead {
     private boolean isKeeperBehind;
 
     private @Nullable MinitableException declined;
+
+    /** The first replica's refusal to scan, which stands unless the look-up finds the result. */
+    private @Nullable MinitableException declinedFirst;
 
     /** What all the reads of a gateway share. */
     record Tools(
@@ -137,7 +141,9 @@ final class ShardRead {
         boolean isFree = subscription.getIsSigned() && subscription.hasBaseline();
         if (replicas.size() > 1) {
             double share = tools.slowness.shareToKeep(
-                    replicas.get(0).getId(), replicas.get(1).getId(), isFree ? TOLERATED_IF_FREE : TOLERATED_IF_KEPT);
+                    replicas.get(0).getId(),
+                    replicas.get(1).getId(),
+                    subscription.getIsSigned() ? TOLERATED_IF_FREE : TOLERATED_IF_KEPT);
             // What has to be built where it goes always moves by the same draw.
             if ((isFree ? ThreadLocalRandom.current() : new SplittableRandom(rotation)).nextDouble() >= share) {
                 Collections.swap(replicas, 0, 1);
@@ -170,7 +176,7 @@ final class ShardRead {
         first = askNext();
         var _ = first.page().whenComplete((page, failure) -> {
             if (failure == null) {
-                request.stragglers.noteAnswer();
+                request.stragglers.noteAnswer(!page.getRefreshed());
             }
             if (failure != null || !isComplete(page)) {
                 request.stragglers.interrupt();
@@ -294,6 +300,9 @@ final class ShardRead {
         // The time for which live replicas have worked, in this round or earlier ones, is no wait for a server.
         boolean isImpatient = System.nanoTime() - view.giveUpNanos()
                 > view.work().elapsedNanos() - running.getFirst().silence().toNanos();
+        if (isSilent && declinedFirst != null) {
+            throw declinedFirst;
+        }
         // Asking a replica that is silent too would only double what waits for an overloaded team.
         boolean hasOther = !untried.stream().allMatch(other -> isSilentFor(other, SILENT));
         if (hasOther && isWorthAScan(silence)) {
@@ -301,7 +310,8 @@ final class ShardRead {
             askNext();
         } else if (hasOther && lookUp == null && (isSilent || isLate()) && tools.budget.trySpend(isSilent)) {
             tools.hedges.increment();
-            lookUp = ask(untried.element(), false);
+            boolean mayScan = !isSilent && view.work().terms().mayBuild() && request.stragglers.haveScanned();
+            lookUp = ask(untried.element(), mayScan);
         } else if (isSilent && !hasOther && keeper != null && isKeeperBehind) {
             untried.addFirst(keeper);
             keeper = null;
@@ -316,7 +326,9 @@ final class ShardRead {
 
     /** The other owner of a partition would have to merge it. */
     private boolean isLate() {
-        return request.stragglers.areLate() && !subscription.hasPartition();
+        return !subscription.hasPartition()
+                && request.stragglers.isLate(
+                        tools.slowness.timesOf(untried.element().getId()));
     }
 
     private boolean isWorthAScan(Duration silence) {
@@ -353,6 +365,13 @@ final class ShardRead {
             if (!isRetriable(failure)) {
                 throw failure;
             } else if (answered.equals(lookUp)) {
+                if (declinedFirst != null) {
+                    throw declinedFirst;
+                }
+                return null;
+            } else if (failure.is(QueryMethods.DECLINED) && answered.equals(first) && mayBeKeptByOther()) {
+                declinedFirst = failure;
+                lookUp = lookUp == null ? ask(untried.element(), false) : lookUp;
                 return null;
             } else if (failure.is(QueryMethods.DECLINED)) {
                 if (keeper == null || !isKeeperBehind) {
@@ -376,6 +395,14 @@ final class ShardRead {
             }
             return null;
         }
+    }
+
+    /** A hedge, or a slow first replica, may have had the result built there. */
+    private boolean mayBeKeptByOther() {
+        return !view.work().terms().mayBuild()
+                && (lookUp == null
+                        ? !untried.isEmpty() && !isSilentFor(untried.element(), SILENT)
+                        : running.contains(lookUp));
     }
 
     private static boolean isRetriable(MinitableException failure) {

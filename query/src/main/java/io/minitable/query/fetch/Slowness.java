@@ -51,6 +51,10 @@ final class Slowness {
         byNode.getUnchecked(nodeId).add((double) (nanos + NOISE_NANOS) / (typicalNanos + NOISE_NANOS));
     }
 
+    double timesOf(long nodeId) {
+        return Math.exp(byNode.getUnchecked(nodeId).logOfTimes());
+    }
+
     /**
      * The share of its requests that a server should keep, when another could take them. It falls smoothly, so that the load settles where
      * the two are about as quick, and does not swing between them.
@@ -58,8 +62,6 @@ final class Slowness {
      * @param tolerated it keeps all while it is up to so many times slower
      */
     double shareToKeep(long nodeId, long otherId, double tolerated) {
-        double times = Math.exp(byNode.getUnchecked(nodeId).logOfTimes()
-                - byNode.getUnchecked(otherId).logOfTimes());
-        return Math.min(1, Math.pow(tolerated / times, 4));
+        return Math.min(1, Math.pow(tolerated * timesOf(otherId) / timesOf(nodeId), 4));
     }
 }

@@ -18,6 +18,7 @@ final class Stragglers {
     private final long startNanos = System.nanoTime();
     private final int shardCount;
     private final AtomicInteger answered = new AtomicInteger();
+    private final AtomicInteger scanned = new AtomicInteger();
     private final CompletableFuture<Boolean> all = new CompletableFuture<>();
 
     /** When half of the shards had answered, or 0. */
@@ -28,7 +29,8 @@ final class Stragglers {
     }
 
     /** Call it once for each shard, when its first replica has answered. */
-    void noteAnswer() {
+    void noteAnswer(boolean isFromAScan) {
+        scanned.addAndGet(isFromAScan ? 1 : 0);
         int count = answered.incrementAndGet();
         if (count == Math.ceilDiv(shardCount, 2)) {
             halfNanos = elapsed().toNanos();
@@ -52,8 +54,15 @@ final class Stragglers {
         return Duration.ofNanos(System.nanoTime() - startNanos);
     }
 
-    boolean areLate() {
-        return halfNanos > 0 && elapsed().toNanos() >= Math.max(LEAST_PATIENCE.toNanos(), 2 * halfNanos);
+    /** Whether a shard is late, if it is known to take so many times as long as the others, as one with most of a window's rows does. */
+    boolean isLate(double times) {
+        return halfNanos > 0
+                && elapsed().toNanos() >= Math.max(LEAST_PATIENCE.toNanos(), (long) (2 * Math.max(1, times) * halfNanos));
+    }
+
+    /** Whether half of the shards have had to scan, and that took a while. A late one is then unlikely to have much more to do. */
+    boolean haveScanned() {
+        return 2 * scanned.get() >= shardCount && halfNanos >= LEAST_PATIENCE.toNanos();
     }
 
     /** Empty until half of the shards have answered. */

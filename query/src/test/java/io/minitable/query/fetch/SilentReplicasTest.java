@@ -48,6 +48,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -70,6 +71,7 @@ class SilentReplicasTest {
     private volatile Predicate<Asked> hasTwoPages = _ -> false;
     private final CompletableFuture<Void> isFetching = new CompletableFuture<>();
     private final CompletableFuture<Void> lastPage = new CompletableFuture<>();
+    private volatile boolean haveScanned;
     private SampleFetcher fetcher;
 
     private record Asked(int server, SampleQueryRequest request, CompletableFuture<Void> turn) {}
@@ -95,7 +97,10 @@ class SilentReplicasTest {
             if (!isHeld.test(one)) {
                 one.turn.complete(null);
             }
-            var page = QueryPage.newBuilder().setKeys(query.getKeys()).setReadAt(query.getWatermark());
+            var page = QueryPage.newBuilder()
+                    .setKeys(query.getKeys())
+                    .setReadAt(query.getWatermark())
+                    .setRefreshed(!haveScanned);
             return one.turn.thenApply(
                     _ -> (R) page.setMore(hasTwoPages.test(one)).build());
         }
@@ -137,6 +142,47 @@ class SilentReplicasTest {
     }
 
     @Test
+    void aScanThatIsLateBesideTheOtherShardsScansIsMadeByTheOtherReplicaToo() {
+        isHeld = one -> {
+            if (!ofLateShard().equals(List.of(one))) {
+                var _ = one.turn.completeOnTimeout(null, one.server / 2 == LATE_SHARD ? 0 : 20, TimeUnit.MILLISECONDS);
+            }
+            return true;
+        };
+        haveScanned = true;
+        assertThat(ask()).isEqualTo(SHARDS);
+        assertThat(ofLateShard()).extracting(one -> one.request.getNoBuild()).containsExactly(false, false);
+    }
+
+    @Test
+    void aResultThatOnlyTheOtherReplicaKeepsIsFoundThere() {
+        SampleView light = view(Duration.ofMinutes(1), false);
+        isHeld = one -> ofLateShard().equals(List.of(one)) && decline(one);
+        assertThat(ask(light)).isEqualTo(SHARDS);
+
+        isHeld = one -> one.server / 2 == LATE_SHARD && decline(one);
+        assertThatThrownBy(() -> ask(light)).hasMessageContaining("would have to scan");
+    }
+
+    @Test
+    void aQueryThatHasQueuedLongForAResultLetsGoOfItAndStartsOver() {
+        var lock = new ReentrantLock();
+        SampleView view = view(Duration.ofMinutes(1));
+        fetcher.shards(view, new Cancellation()).queueFor(lock);
+        assertThat(lock.isHeldByCurrentThread()).isTrue();
+        lock.unlock();
+
+        view.work().limitQueueing(Duration.ofNanos(-1));
+        assertThatThrownBy(() -> fetcher.shards(view, new Cancellation()).queueFor(lock))
+                .isInstanceOf(ShardWork.Aged.class);
+        assertThat(lock.isLocked()).isFalse();
+    }
+
+    private static boolean decline(Asked one) {
+        return one.turn.completeExceptionally(QueryMethods.DECLINED.error("this replica would have to scan"));
+    }
+
+    @Test
     void whenHalfOfTheShardsAreAlwaysLateHedgesStayWithinTheirBudget() {
         int rounds = 100;
         isHeld = one -> {
@@ -169,7 +215,7 @@ class SilentReplicasTest {
             if (ofLateShard().equals(List.of(one))) {
                 silent.add(one.server);
             } else if (one.request.getNoBuild()) {
-                one.turn.completeExceptionally(QueryMethods.DECLINED.error("this replica would have to scan"));
+                decline(one);
             }
             return silent.contains(one.server);
         };
@@ -251,6 +297,10 @@ class SilentReplicasTest {
     }
 
     private static SampleView view(Duration patience) {
+        return view(patience, true);
+    }
+
+    private static SampleView view(Duration patience, boolean mayBuild) {
         var table = TableDescriptor.newBuilder().setId(1).setSchema(Messages.of(SCHEMA));
         for (long shard = 0; shard < SHARDS; shard++) {
             var keys = new KeyRange(
@@ -268,7 +318,7 @@ class SilentReplicasTest {
                 new Catalog(CatalogState.newBuilder().addTables(table).build()),
                 null,
                 Set.of());
-        var work = new ShardWork(new ShardWork.Terms(true, Duration.ZERO, Duration.ZERO), new AtomicBoolean());
+        var work = new ShardWork(new ShardWork.Terms(mayBuild, Duration.ZERO, Duration.ZERO), new AtomicBoolean());
         long giveUpNanos = System.nanoTime() + patience.toNanos();
         return new SampleView(reading, 1, giveUpNanos, Requester.UNKNOWN, Trace.NONE, work, () -> {});
     }
