@@ -57,7 +57,8 @@ final class Stragglers {
     /** Whether a shard is late, if it is known to take so many times as long as the others, as one with most of a window's rows does. */
     boolean isLate(double times) {
         return halfNanos > 0
-                && elapsed().toNanos() >= Math.max(LEAST_PATIENCE.toNanos(), (long) (2 * Math.max(1, times) * halfNanos));
+                && elapsed().toNanos()
+                        >= Math.max(LEAST_PATIENCE.toNanos(), (long) (2 * Math.max(1, times) * halfNanos));
     }
 
     /** Whether half of the shards have had to scan, and that took a while. A late one is then unlikely to have much more to do. */
