@@ -125,8 +125,7 @@ final class TableSession {
         long nowNanos = environment.loop().nanoTime();
         PendingWrite pending = new PendingWrite(write, giver.deadline(), nowNanos + timeout.toNanos(), null);
         Caller caller = giver.caller().get();
-        // A list is waited for as a whole.
-        pending.isAwaited = caller.givesPromptly(nowNanos) || (!admitted.isEmpty() && admitted.getFirst().isAwaited);
+        pending.isAwaited = caller.givesPromptly(nowNanos);
         admitted.add(pending);
         // The caller gets a future of its own, so that cancelling it cannot free the room of a write still on its way.
         CompletableFuture<WriteResult> result = new CompletableFuture<>();

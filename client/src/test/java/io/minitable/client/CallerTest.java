@@ -17,6 +17,19 @@ class CallerTest {
     }
 
     @Test
+    void aBatchCountsAsItsFirstWrite() {
+        var caller = new Caller();
+        var _ = caller.givesPromptly(1_000);
+        caller.noteAnswer(2_000);
+        assertThat(caller.givesPromptly(2_100)).isTrue();
+        assertThat(caller.givesPromptly(2_110)).isTrue();
+        caller.noteAnswer(2_115);
+        assertThat(caller.givesPromptly(2_120)).as("while the first answers come").isTrue();
+        assertThat(caller.givesPromptly(2_500)).as("after a gap").isFalse();
+        assertThat(caller.givesPromptly(2_510)).isFalse();
+    }
+
+    @Test
     void aCallerWithOtherWritesInFlightIsNotWaiting() {
         var caller = new Caller();
         var _ = caller.givesPromptly(1_000);
