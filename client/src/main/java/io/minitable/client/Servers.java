@@ -26,6 +26,9 @@ final class Servers {
     /** Calls that are made within this time leave together. */
     private static final long MESSAGE_NANOS = 500_000;
 
+    private static final long QUICK_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long LATELY_NANOS = Duration.ofMillis(100).toNanos();
+
     final Congestion congestion;
     final YoungCalls youngCalls;
 
@@ -34,6 +37,9 @@ final class Servers {
 
     private volatile BooleanSupplier mayAsk = () -> true;
     private volatile Supplier<List<Long>> shunnedTabletIds = List::of;
+
+    /** When any server last answered quickly. */
+    private long anyQuickNanos;
 
     final class Server {
         final String address;
@@ -44,6 +50,7 @@ final class Servers {
 
         private long lastSentNanos;
         private long lastHeardNanos;
+        private long lastQuickNanos;
 
         /** When the first call since its last answer was sent, if there is one. */
         private OptionalLong askedNanos = OptionalLong.empty();
@@ -58,6 +65,7 @@ final class Servers {
             this.address = address;
             lastSentNanos = loop().nanoTime();
             lastHeardNanos = lastSentNanos;
+            lastQuickNanos = lastSentNanos;
             servedUpToNanos = lastSentNanos;
             wroteUpToNanos = lastSentNanos - Duration.ofDays(1).toNanos();
         }
@@ -76,6 +84,10 @@ final class Servers {
                     lastHeardNanos = loop().nanoTime();
                     askedNanos = OptionalLong.empty();
                     servedUpToNanos += Math.max(0, sentNanos - servedUpToNanos);
+                    if (lastHeardNanos - sentNanos < QUICK_NANOS) {
+                        lastQuickNanos = lastHeardNanos;
+                        anyQuickNanos = lastHeardNanos;
+                    }
                     if (beginsMessage) {
                         congestion.noteAnsweredMessage();
                     }
@@ -98,6 +110,12 @@ final class Servers {
             return askedNanos.isPresent() ? loop().nanoTime() - askedNanos.getAsLong() : 0;
         }
 
+        /** Whether some server has lately answered quickly, and this one has not. */
+        boolean isLate() {
+            long nowNanos = loop().nanoTime();
+            return nowNanos - anyQuickNanos < LATELY_NANOS && nowNanos - lastQuickNanos >= LATELY_NANOS;
+        }
+
         long silentNanos() {
             return loop().nanoTime() - lastHeardNanos;
         }
@@ -110,6 +128,7 @@ final class Servers {
     Servers(Environment environment) {
         this.environment = environment;
         this.congestion = new Congestion(environment.loop());
+        this.anyQuickNanos = environment.loop().nanoTime() - LATELY_NANOS;
         this.youngCalls = new YoungCalls(environment.loop());
     }
 

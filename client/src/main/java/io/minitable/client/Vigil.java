@@ -14,12 +14,18 @@ import java.util.function.Supplier;
  * Watches the short calls that wait for one server. A stalled server's tablets have other leaders after about 130 ms, so once it has
  * been silent for nearly that long, another replica is asked who leads one of them. If that has changed, all the calls go elsewhere.
  *
- * <p>There is one small question at a time for each silent server, however many calls wait. So a server that is only slow is sent
+ * <p>A server that is late loses its tablets too, though it still answers. So the same goes, less often, once a call has waited as long
+ * and only other servers answer quickly.
+ *
+ * <p>There is one small question at a time for each such server, however many calls wait. So a server that is only slow is sent
  * nothing twice, and its peers are not sent its work. On the loop only.
  */
 final class Vigil {
     private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
     private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(20);
+
+    /** A server that is only overloaded has many clients, and they all ask its peers. */
+    private static final Duration BETWEEN_QUESTIONS_IF_LATE = Duration.ofMillis(100);
 
     /** A silence says nothing about one server unless it is so many times the delay that all have in common. */
     private static final int COMMON_DELAYS = 3;
@@ -39,7 +45,7 @@ final class Vigil {
         this.server = server;
     }
 
-    /** Fails the outcome with a {@link NoAnswerException} if the server falls silent, and is found to have been deposed. */
+    /** Fails the outcome with a {@link NoAnswerException} if the server falls silent or late, and is found to have been deposed. */
     void watch(long sinceNanos, CompletableFuture<?> outcome, Supplier<CompletableFuture<Boolean>> isDeposed) {
         Waiter waiter = new Waiter(sinceNanos, outcome, isDeposed);
         waiters.add(waiter);
@@ -54,7 +60,8 @@ final class Vigil {
         if (!watching) {
             return;
         }
-        long leftNanos = congestion.patienceNanos(SILENCE_NANOS, COMMON_DELAYS) - silentNanos();
+        long patienceNanos = congestion.patienceNanos(SILENCE_NANOS, COMMON_DELAYS);
+        long leftNanos = patienceNanos - (server.isLate() ? Math.max(waitedNanos(), silentNanos()) : silentNanos());
         if (leftNanos > 0) {
             loop.schedule(Duration.ofNanos(Math.min(leftNanos, SILENCE_NANOS)), this::check);
             return;
@@ -63,16 +70,20 @@ final class Vigil {
         Waiter asker = waiters.getFirst();
         waiters.addLast(asker);
         asker.isDeposed.get().whenComplete((deposed, failure) -> {
-            if (failure == null && deposed && server.silentNanos() >= SILENCE_NANOS) {
+            boolean isSilent = server.silentNanos() >= SILENCE_NANOS;
+            if (failure == null && deposed && (isSilent || server.isLate())) {
                 MinitableException cause = new NoAnswerException(server.address, "it stalled, and leads no more", true);
                 List.copyOf(waiters).forEach(waiter -> waiter.outcome.completeExceptionally(cause));
             }
-            loop.schedule(BETWEEN_QUESTIONS, this::check);
+            loop.schedule(isSilent ? BETWEEN_QUESTIONS : BETWEEN_QUESTIONS_IF_LATE, this::check);
         });
     }
 
+    private long waitedNanos() {
+        return loop.nanoTime() - waiters.getFirst().sinceNanos;
+    }
+
     private long silentNanos() {
-        long waitedNanos = loop.nanoTime() - waiters.getFirst().sinceNanos;
-        return Math.max(server.unansweredNanos(), Math.min(server.silentNanos(), waitedNanos));
+        return Math.max(server.unansweredNanos(), Math.min(server.silentNanos(), waitedNanos()));
     }
 }

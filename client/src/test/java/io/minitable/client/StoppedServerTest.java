@@ -1,5 +1,7 @@
 package io.minitable.client;
 
+import io.minitable.protocol.TabletVersion;
+import io.minitable.protocol.GetResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
@@ -72,6 +74,27 @@ class StoppedServerTest {
 
         leader.pause();
         world.runFor(Attempts.PATIENCE.multipliedBy(3).dividedBy(2));
+
+        assertThat(stuck).isCompleted();
+    }
+
+    @Test
+    void writesLeaveADeposedServerThatStillAnswersButLate() {
+        successor
+                .rpc()
+                .serve(TabletMethods.VERSION, _ -> CompletableFuture.completedFuture(TabletVersion.getDefaultInstance()));
+        leader.rpc().serve(TabletMethods.GET, _ -> leader.after(Duration.ofMillis(70))
+                .thenApply(_ -> GetResponse.getDefaultInstance()));
+        leader.pause();
+        var _ = world.await(table.delete(table.key("a")));
+        leader.resume();
+
+        CompletableFuture<WriteResult> stuck = table.delete(table.key("stuck"));
+        for (int round = 0; round < 15; round++) {
+            var _ = table.get(table.key("z"));
+            var _ = table.delete(table.key("a"));
+            world.runFor(Duration.ofMillis(20));
+        }
 
         assertThat(stuck).isCompleted();
     }

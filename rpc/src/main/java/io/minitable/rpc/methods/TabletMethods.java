@@ -32,7 +32,8 @@ public final class TabletMethods {
             .withUrgency(_ -> Urgency.SOME);
     public static final Method<VersionRequest, TabletVersion> VERSION = Method.live(
                     "tablet.version", VersionRequest.parser(), TabletVersion.parser())
-            .forClients();
+            .forClients()
+            .withUrgency(request -> request.getCompleteTo() == 0 ? Urgency.SOME : Urgency.HIGH);
     public static final Method<ScanRequest, ScanResponse> SCAN = Method.bulk(
                     "tablet.scan", ScanRequest.parser(), ScanResponse.parser())
             .forClients();
