@@ -141,8 +141,12 @@ class CongestionTest {
 
     @Test
     void aPauseOfTheLinkLeavesNoLimitBehind() {
-        linkBusyUntilNanos = world.nowNanos() + 200 * MILLISECOND;
-        var _ = writeFor(Duration.ofMillis(210));
+        // The first ends a period, so that the second has one to itself.
+        for (long millis : List.of(100L, 350L)) {
+            linkBusyUntilNanos = world.nowNanos() + millis * MILLISECOND;
+            var _ = writeFor(Duration.ofMillis(millis));
+        }
+        var _ = writeFor(Duration.ofMillis(20));
 
         assertThat(writeFor(1)).isLessThan(15);
     }
