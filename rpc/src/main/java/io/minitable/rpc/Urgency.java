@@ -8,6 +8,6 @@ public enum Urgency {
     /** Someone may be waiting. A socket is read promptly while most of its requests are of this kind. */
     SOME,
 
-    /** One such request has its socket read promptly for the next several. */
+    /** One such request has its socket read promptly for the next few dozen. */
     HIGH
 }

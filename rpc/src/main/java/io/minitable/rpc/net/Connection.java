@@ -43,6 +43,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int LEAD_TO_WAIT = 8;
 
+    /** The later steps of a commit or a query should find the socket still prompt, though many writes come between them. */
+    private static final int LEAD_AFTER_URGENT = -56;
+
     private final List<ByteBuf> gathered = new ArrayList<>();
     private final CompletableFuture<Optional<Build>> peerBuild = new CompletableFuture<>();
     private @Nullable Channel channel;
@@ -103,8 +106,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     final void noteRequest(Urgency urgency) {
         unhurriedLead = switch (urgency) {
             case NONE -> Math.min(unhurriedLead + 1, 2 * LEAD_TO_WAIT);
-            case SOME -> Math.max(unhurriedLead - 1, 0);
-            case HIGH -> 0;
+            case SOME -> unhurriedLead > 0 ? unhurriedLead - 1 : unhurriedLead;
+            case HIGH -> LEAD_AFTER_URGENT;
         };
         if (socket != null) {
             socket.allowWaiting(unhurriedLead >= LEAD_TO_WAIT);
