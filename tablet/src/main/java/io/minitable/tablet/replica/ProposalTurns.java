@@ -87,6 +87,10 @@ final class ProposalTurns {
 
     /** Notes how long an entry takes that is proposed now, and is so small that its size plays no part. */
     void time(CompletableFuture<?> commit) {
+        if (syncHoldNanos() > 0) {
+            // The hold would stretch the short turns too.
+            return;
+        }
         long startNanos = loop.nanoTime();
         commit.thenRun(() -> {
             long tookNanos = Math.min(loop.nanoTime() - startNanos, MAX_STRETCH * shortestNanos);
