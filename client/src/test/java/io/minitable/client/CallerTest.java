@@ -24,7 +24,9 @@ class CallerTest {
         assertThat(caller.givesPromptly(2_100)).isTrue();
         assertThat(caller.givesPromptly(2_110)).isTrue();
         caller.noteAnswer(2_115);
-        assertThat(caller.givesPromptly(2_120)).as("while the first answers come").isTrue();
+        assertThat(caller.givesPromptly(2_120))
+                .as("while the first answers come")
+                .isTrue();
         assertThat(caller.givesPromptly(2_500)).as("after a gap").isFalse();
         assertThat(caller.givesPromptly(2_510)).isFalse();
     }

@@ -1,7 +1,5 @@
 package io.minitable.client;
 
-import io.minitable.protocol.TabletVersion;
-import io.minitable.protocol.GetResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
@@ -10,9 +8,11 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Settings;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.LocateResponse;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -82,9 +82,13 @@ class StoppedServerTest {
     void writesLeaveADeposedServerThatStillAnswersButLate() {
         successor
                 .rpc()
-                .serve(TabletMethods.VERSION, _ -> CompletableFuture.completedFuture(TabletVersion.getDefaultInstance()));
-        leader.rpc().serve(TabletMethods.GET, _ -> leader.after(Duration.ofMillis(70))
-                .thenApply(_ -> GetResponse.getDefaultInstance()));
+                .serve(
+                        TabletMethods.VERSION,
+                        _ -> CompletableFuture.completedFuture(TabletVersion.getDefaultInstance()));
+        leader.rpc()
+                .serve(
+                        TabletMethods.GET,
+                        _ -> leader.after(Duration.ofMillis(70)).thenApply(_ -> GetResponse.getDefaultInstance()));
         leader.pause();
         var _ = world.await(table.delete(table.key("a")));
         leader.resume();

@@ -1,5 +1,7 @@
 package io.minitable.lab.writes;
 
+import io.minitable.client.Table;
+import io.minitable.client.Write;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalNode;
 import io.minitable.rpc.net.ProcessEnvironment;
@@ -77,7 +79,7 @@ final class ServerCost implements Callable<Integer> {
                 var writers = new Writers()) {
             cluster.start(crawl);
             cluster.createSample();
-            writers.open(cluster, crawl, options.seed, rows, clients, Math.min(clients, WAITING_CLIENTS));
+            writers.open(cluster, crawl, options.seed, rows, clients + 1, Math.min(clients, WAITING_CLIENTS));
             var _ = writers.load(rows, _ -> {});
             List<ProcessHandle> tabletServers =
                     Objects.requireNonNull(cluster.servers().get("tablet"));
@@ -94,6 +96,9 @@ final class ServerCost implements Callable<Integer> {
                 for (int window = 0; window < options.windows; window++) {
                     IO.println("steady: " + load.measure(options.window(), tabletServers));
                 }
+                IO.println("one that waits beside them: "
+                        + waitBeside(
+                                cluster.tables().getLast(), writers.streams().getLast()));
                 var _ = probeAges(cluster, options.window().dividedBy(2));
                 IO.println("answer age: " + probeAges(cluster, options.window()));
                 if (endsWithFault) {
@@ -130,6 +135,18 @@ final class ServerCost implements Callable<Integer> {
         for (ProcessHandle node : ProcessHandle.current().children().toList()) {
             WriteCosts.pin(node, tabletServers.contains(node) ? options.cores : options.otherCores);
         }
+    }
+
+    private String waitBeside(Table table, EditStream edits) {
+        Histogram micros = new Histogram(2);
+        long endNanos = System.nanoTime() + options.window().toNanos() / 2;
+        while (System.nanoTime() < endNanos) {
+            Write write = MinitableContender.encode(table, edits.next(1).getFirst());
+            long startNanos = System.nanoTime();
+            var _ = table.write(write).join();
+            micros.recordValue((System.nanoTime() - startNanos) / 1_000);
+        }
+        return OpenLoad.describe(micros);
     }
 
     private static String probeAges(MinitableContender cluster, Duration time)
