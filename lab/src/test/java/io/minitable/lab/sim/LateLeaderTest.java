@@ -76,6 +76,20 @@ class LateLeaderTest {
     }
 
     @Test
+    void aFollowerThatHasJustHadAHiccupAgreesWithTheOthers() {
+        SimulatedNode shaken = servers.getLast();
+        shaken.pause();
+        scene.world.runFor(Duration.ofMillis(85));
+        shaken.revive();
+        scene.world.runFor(Duration.ofMillis(500));
+
+        Ailment.SENDS_SLOWLY.strike.accept(scene.network, late);
+        scene.world.runFor(Duration.ofMillis(500));
+
+        assertThat(leaders(late)).isZero();
+    }
+
+    @Test
     void aDelayThatIsOverWhenItIsSeenDeposesNobody() {
         long elections = scene.count(ELECTIONS);
         for (int stall = 0; stall < 3; stall++) {

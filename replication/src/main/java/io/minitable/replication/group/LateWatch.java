@@ -11,6 +11,7 @@ import io.minitable.replication.exchange.Surroundings;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -81,6 +82,7 @@ final class LateWatch {
         /** The delay that its last beat told of. */
         long admittedNanos;
 
+        List<Long> lateIds = List.of();
         LateTime lateTime;
         long probationNanos;
         long probationEndNanos;
@@ -133,6 +135,30 @@ final class LateWatch {
         if (peer.admittedNanos > limitNanos && !contacts.isLate(peerId)) {
             checkSoon.run();
         }
+        peer.lateIds = beat.getLateIdsList();
+        peer.lateIds.forEach(this::concurIfLate);
+    }
+
+    /**
+     * A group needs the verdicts of both its followers, and one of them may be more patient just now, after a hiccup of its own. So once two
+     * others have found a peer late, a delay of one tick is enough.
+     */
+    private void concurIfLate(long peerId) {
+        Peer peer = peers.get(peerId);
+        if (peer == null || contacts.isLate(peerId) || !hasRoom()) {
+            return;
+        }
+        long delayNanos = peer.latest.note(0, loop.nanoTime());
+        long verdicts = peers.values().stream()
+                .filter(other -> other.lateIds.contains(peerId) && contacts.isHeard(other.node.getId()))
+                .count();
+        if (delayNanos > tickNanos && verdicts >= 2) {
+            markLate(peer, delayNanos);
+        }
+    }
+
+    private boolean hasRoom() {
+        return contacts.lateCount() < peers.size() / 2;
     }
 
     /** Notes that a peer lives, and that its beats wait behind a large batch. */
@@ -179,8 +205,7 @@ final class LateWatch {
         long nowNanos = loop.nanoTime();
         long ownNanos = ownLatest.note(0, nowNanos);
         long othersNanos = Math.max(ownNanos, median(ownNanos, peer -> peer.latest.note(0, nowNanos)));
-        return delayNanos > Math.max(limitNanos, TIMES_THE_LATEST * othersNanos)
-                && contacts.lateCount() < peers.size() / 2;
+        return delayNanos > Math.max(limitNanos, TIMES_THE_LATEST * othersNanos) && hasRoom();
     }
 
     private void markLate(Peer peer, long delayNanos) {
@@ -232,6 +257,6 @@ final class LateWatch {
                         LongStream.of(ownNanos), peers.values().stream().mapToLong(nanos))
                 .sorted()
                 .toArray();
-        return sorted[sorted.length / 2];
+        return sorted[(sorted.length - 1) / 2];
     }
 }
