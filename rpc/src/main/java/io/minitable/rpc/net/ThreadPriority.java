@@ -25,7 +25,7 @@ public final class ThreadPriority {
     static void lower() {
         Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
         if (IS_LINUX) {
-            lower(0);
+            lower(0, 0);
         }
     }
 
@@ -34,26 +34,32 @@ public final class ThreadPriority {
      * the share of a long scan, for which an analyst waits. Its threads must all exist by now: see {@code bin/jvm/queries.options}.
      */
     public static void lowerCompiler() throws IOException {
+        lowerNamed("C2 Compiler");
+    }
+
+    /** Lowers the threads that exist now and whose names begin so, such as a native library's. A second call lowers them no further. */
+    public static void lowerNamed(String prefix) throws IOException {
         if (!IS_LINUX) {
             return;
         }
         try (DirectoryStream<Path> threads =
-                Files.newDirectoryStream(Path.of("/proc/self/task"), ThreadPriority::isCompiler)) {
-            threads.forEach(
-                    thread -> lower(Integer.parseInt(thread.getFileName().toString())));
+                Files.newDirectoryStream(Path.of("/proc/self/task"), thread -> isNamed(thread, prefix))) {
+            threads.forEach(thread -> lower(
+                    Integer.parseInt(thread.getFileName().toString()),
+                    Math.toIntExact(ProcessHandle.current().pid())));
         }
     }
 
-    private static boolean isCompiler(Path thread) {
+    private static boolean isNamed(Path thread, String prefix) {
         try {
-            return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+            return Files.readString(thread.resolve("comm")).startsWith(prefix);
         } catch (IOException ended) {
             return false;
         }
     }
 
-    /** Takes Linux's id of a thread, or 0 for the caller. */
-    private static void lower(int threadId) {
+    /** Puts one thread below another. It takes Linux's ids, or 0 for the caller. */
+    private static void lower(int threadId, int belowId) {
         Linker linker = Linker.nativeLinker();
         FunctionDescriptor ofThread =
                 FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
@@ -62,7 +68,7 @@ public final class ThreadPriority {
                 linker.defaultLookup().findOrThrow("setpriority"),
                 ofThread.appendArgumentLayouts(ValueLayout.JAVA_INT).dropReturnLayout());
         try {
-            set.invokeExact(PRIO_PROCESS, threadId, (int) get.invokeExact(PRIO_PROCESS, threadId) + NICENESS);
+            set.invokeExact(PRIO_PROCESS, threadId, (int) get.invokeExact(PRIO_PROCESS, belowId) + NICENESS);
         } catch (Throwable e) {
             throw new IllegalStateException("Could not lower a thread's priority", e);
         }

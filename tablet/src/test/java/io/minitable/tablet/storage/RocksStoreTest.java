@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -116,19 +118,43 @@ class RocksStoreTest {
         }
     }
 
+    private static long writeUntilAFlushIsDue(Store store) {
+        long written = 0;
+        for (; !store.health().flushDue(); written += 2000) {
+            byte[] key = bytes(written);
+            store.write(batch -> {
+                batch.put(Space.ROWS, key, new byte[1000]);
+                batch.put(Space.CHANGES, key, new byte[1000]);
+            });
+        }
+        return written;
+    }
+
+    @Test
+    void storesThatFlushTogetherForAnotherReasonAreNextDueAtDifferentSizes() throws IOException {
+        Set<Long> sizes = new HashSet<>();
+        try (Store store = open()) {
+            for (int round = 0; round < 12; round++) {
+                store.flush();
+                store.flush();
+                sizes.add(writeUntilAFlushIsDue(store) * 8 / SMALL.writeBufferBytes());
+            }
+        }
+
+        assertThat(sizes).hasSizeGreaterThan(1);
+    }
+
     @Test
     void aFlushIsDueForAllSpacesTogetherBeforeAnyMakesAFileByItself() throws IOException {
         try (Store store = open()) {
-            long written = 0;
-            for (; !store.health().flushDue(); written += 2000) {
-                byte[] key = bytes(written);
-                store.write(batch -> {
-                    batch.put(Space.ROWS, key, new byte[1000]);
-                    batch.put(Space.CHANGES, key, new byte[1000]);
-                });
-            }
-            assertThat(written).isBetween(SMALL.writeBufferBytes() * 3 / 4, SMALL.writeBufferBytes());
+            assertThat(writeUntilAFlushIsDue(store)).isLessThanOrEqualTo(SMALL.writeBufferBytes());
             assertThat(tableFiles()).isEmpty();
+            store.flush();
+            List<Path> files = tableFiles();
+
+            assertThat(writeUntilAFlushIsDue(store))
+                    .isBetween(SMALL.writeBufferBytes() * 3 / 4, SMALL.writeBufferBytes());
+            assertThat(tableFiles()).containsExactlyInAnyOrderElementsOf(files);
 
             store.flush();
 

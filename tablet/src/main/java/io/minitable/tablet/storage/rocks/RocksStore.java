@@ -1,6 +1,7 @@
 package io.minitable.tablet.storage.rocks;
 
 import io.minitable.core.DurableFiles;
+import io.minitable.rpc.net.ThreadPriority;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.RowFile;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -61,6 +63,14 @@ public final class RocksStore implements Store {
     /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
     private WriteBatch pending;
 
+    /**
+     * The size at which a flush is due. Servers that start together, or flush for the same new table, fill their buffers together, and
+     * would all flush at once for ever after. So after anything but a due flush, the next comes early by chance.
+     */
+    private volatile long dueBytes;
+
+    private volatile boolean isFlushDue;
+
     private long ingestedFiles;
     private volatile boolean stoppedByRead;
     private volatile RocksDatabase database;
@@ -85,12 +95,27 @@ public final class RocksStore implements Store {
         manifestMark = new ManifestMark(directory);
         manifestMark.keepFilesIfCut();
         database = openOrSetAside();
+        lowerFlushes();
+        dueBytes = earlyBytes();
         scrub = new Scrub(directory);
         database.run(_ -> database.fitCompactionsIn(freeBytes.getAsLong(), this.options));
         compactor = new Compactor(this, this.options, freeBytes);
         withoutLog = new WriteOptions().setDisableWAL(true);
         withoutFiles = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
         pending = RocksLibrary.newProtectedBatch();
+    }
+
+    private long earlyBytes() {
+        return ThreadLocalRandom.current().nextLong(options.writeBufferBytes() / 4, options.writeBufferBytes() + 1);
+    }
+
+    /** A flush takes a core for half a second, and is due long before anything waits for it. */
+    private static void lowerFlushes() {
+        try {
+            ThreadPriority.lowerNamed("rocksdb:high");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void deleteRowFiles(Path directory) throws IOException {
@@ -201,6 +226,8 @@ public final class RocksStore implements Store {
     @Override
     public void flush() {
         RocksDatabase open = database;
+        dueBytes = isFlushDue ? options.writeBufferBytes() : earlyBytes();
+        isFlushDue = false;
         try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             open.run(rocks -> rocks.flush(flush, open.families()));
         }
@@ -284,12 +311,13 @@ public final class RocksStore implements Store {
             // RocksDB would soon flush by itself.
             boolean crammed =
                     !StoreHealth.hasRoomToFlush(bufferedBytes, free) && activeBytes >= options.writeBufferBytes() / 2;
+            isFlushDue = activeBytes >= Math.min(dueBytes, free / 4);
             return new StoreHealth(
                     crammed ? StoreHealth.Backlog.FULL : RocksTuning.backlog(buffers, files, behind),
                     buffers + " write buffers to flush, " + files + " files in level 0 and " + (unmerged >> 20)
                             + " MB to merge",
                     behind,
-                    activeBytes >= Math.min(options.writeBufferBytes(), free / 4),
+                    isFlushDue,
                     bufferedBytes,
                     rocks.getLongProperty(open.family(Space.CHANGES), "rocksdb.live-sst-files-size"),
                     diskId,
