@@ -186,9 +186,6 @@ final class Rescuer {
     }
 
     private void remedyTablets(List<TabletListing> tablets) {
-        if (tablets.isEmpty()) {
-            var _ = recoverForgottenTables();
-        }
         List<CompletableFuture<?>> forces = new ArrayList<>();
         for (TabletListing tablet : tablets) {
             // The operator types the very command that the status gives, and knows no other.
@@ -198,6 +195,19 @@ final class Rescuer {
             }
         }
         forces.forEach(world::await);
+        // A part whose home is in a forgotten table holds up its own table's samples until that one is back, or given
+        // up.
+        if (forces.isEmpty() && !recoverForgottenTables() && !tablets.isEmpty()) {
+            keptData().stream()
+                    .filter(kept -> kept.getDetail().contains(ControlState.FORGOTTEN_END))
+                    .forEach(kept -> world.await(cluster.control()
+                            .discardTable(kept.getTableId())
+                            .handle((_, failure) -> {
+                                note.accept("discard table " + kept.getTableId() + ": "
+                                        + (failure == null ? "done" : failure));
+                                return true;
+                            })));
+        }
     }
 
     private void replaceControllers() {
