@@ -110,9 +110,12 @@ Of 1,600 more seeds from 3000000, on `255f98a1`, 1,598 passed. None of the three
 | 2000059 | A loss was listed half a minute after a force. | We had guessed at a coordinator's old routes, and they were current. Two forced tablets had **merged**, so the home key's history had a higher id than its tablet, which is how a force since the hold was known. | A part's leader logs with the hold how many abandoned tablets it knows of. Only more than that counts as a force. |
 | the same | Four more followed. | A listed part passed for a sign that its tablet had lost decisions. | Such a loss says that it took only parts. |
 | 3000924 | A sample was set aside. | A tablet that never started was made again. A sample server told that from a force by whether any band had been ready. It was drained just then, and first saw the catalog in which the *new* bands were ready. | The catalog names the abandoned tablets that never started. |
-| 3001520 | Commits did not resume within 50 s, with syncs of up to 838 ms. | It was not the commits. **The leader balancer never came to rest:** 106 elections of 15 tablets. A handover took seconds, and counted for the old leader meanwhile, so each pass mended the same imbalance again. Each new leader of a home aborts what it holds. | A tablet that is being handed over counts for its successor. |
+| 3001520 | Commits did not resume within 50 s, with syncs of up to 838 ms. | It was not the commits. **The leader balancer never came to rest:** 106 elections of 15 tablets. A handover took seconds, and counted for the old leader meanwhile, so each pass mended the same imbalance again. Each new leader of a home aborts what it holds. | A tablet that is being handed over counts for its successor. That passed the seed, but on such disks most handovers fail and are tried again, so a server whose syncs take over 250 ms now declines them. |
 
 The coordinator could count the abandoned tablets instead. That was built first, and failed its test: a Java client hears of all tables' forces in one list, and can learn the new route from a redirect.
 A sample server could also just ignore bands that are ready only after a replacement. It would then drop the last copy of a write if it had missed two catalogs round a real force.
 
 A false listing remains possible if another tablet of the home's table is forced while a part waits, and the home has absorbed a forced tablet before.
+
+Seed 4900091 on `6afe9531` did not become whole after a rollback. A held part's home was in a forgotten table, so its own table's watermark stood still, as the design says it must. The simulated operator dealt with
+forgotten tables only once the cluster was whole. It now does so earlier, and discards one that had been dropped and cannot be recovered, as the manual says. Nothing tells an operator that a watermark waits for that table.

@@ -116,6 +116,9 @@ public interface ReplicationHost<R> {
      */
     void watchForLateness(LongSupplier overdueNanos);
 
+    /** Whether a sync has lately taken so long that an election here would take seconds, and might well fail. */
+    boolean hasSlowDisk();
+
     /** Whether its peers take this node for late, and so hand it no leaders. */
     boolean isLate();
 

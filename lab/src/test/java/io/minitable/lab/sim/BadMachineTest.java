@@ -3,6 +3,7 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TransferLeaderRequest;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.Map;
@@ -61,13 +62,18 @@ class BadMachineTest {
 
     @Test
     void aMachineThatStallsEveryOtherSecondHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
+        assertThat(bad.tabletServer().tablets().leading()).isNotEmpty();
         for (int stall = 0; stall < 10; stall++) {
             long startNanos = Duration.ofSeconds(2L * stall).toNanos();
             world.schedule(startNanos, bad.process()::pause);
             world.schedule(startNanos + Duration.ofMillis(300).toNanos(), bad.process()::resume);
         }
+        long beganNanos = world.nowNanos();
 
-        assertHarmEnds();
+        assertAgeIsUsualOnceNoticed();
+
+        assertThat(workload.history().worstAgeMicrosSince(beganNanos)).isLessThan(250_000L);
+        assertThat(bad.tabletServer().tablets().leading()).isEmpty();
     }
 
     @Test
@@ -100,17 +106,35 @@ class BadMachineTest {
     }
 
     @Test
-    void leadersComeToRestThoughEachHandoverTakesSeconds() {
-        workload.createTable("more", TABLETS, 1, "50%");
+    void noLeaderMovesForBalanceWhileAllDisksAreSlow() {
         bad.crash();
         world.runFor(Duration.ofSeconds(1));
         bad.revive();
         cluster.nodes().forEach(node -> node.slowSyncs(Duration.ofMillis(900)));
+        world.runFor(Duration.ofSeconds(3));
         long before = elections();
 
-        world.runFor(Duration.ofSeconds(40));
+        world.runFor(Duration.ofSeconds(20));
 
-        assertThat(elections() - before).isBetween(1L, (long) TABLETS);
+        assertThat(elections()).isEqualTo(before);
+    }
+
+    @Test
+    void handoversThatTakeSecondsAreNotPlannedTwice() {
+        workload.createTable("more", TABLETS, 1, "50%");
+        world.runFor(Duration.ofSeconds(5));
+        int share = bad.tabletServer().tablets().leading().size();
+        bad.crash();
+        world.runFor(Duration.ofSeconds(1));
+        bad.revive();
+        world.network()
+                .hold(packet -> packet.message() instanceof TransferLeaderRequest request
+                        && request.getTo().getName().equals(bad.name()));
+
+        cluster.await("a handover", () -> world.network().heldCount() > 0);
+        world.runFor(Duration.ofMillis(2_500));
+
+        assertThat(world.network().heldCount()).isLessThanOrEqualTo(share);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.minitable.replication.group;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.minitable.core.Locality;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupBatch;
@@ -360,8 +361,15 @@ public final class Host<R> implements ReplicationHost<R> {
         surroundings
                 .outbox()
                 .delays()
-                .reportWith(() -> Math.max(
-                        overdueNanos.getAsLong(), surroundings.sharedLog().writingNanos()));
+                .reportWith(() -> Longs.max(
+                        overdueNanos.getAsLong(),
+                        stalls.overdueNanos(),
+                        surroundings.sharedLog().writingNanos()));
+    }
+
+    @Override
+    public boolean hasSlowDisk() {
+        return surroundings.sharedLog().isSlow();
     }
 
     @Override

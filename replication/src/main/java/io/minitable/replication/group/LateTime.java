@@ -7,8 +7,10 @@ package io.minitable.replication.group;
  * <p>Only delays above a <em>limit</em> count. There are two sums, and one delay that is over when it is first seen fills neither.
  */
 final class LateTime {
+    static final double UNBROKEN_LIMITS = 1.75;
+
     /** For a node that is late without a break: it fills 0.75 limits after the first sign. */
-    private final Sum unbroken = new Sum(1, 1.75, 4);
+    private final Sum unbroken = new Sum(1, UNBROKEN_LIMITS, 4);
 
     /** For one that is late again and again: three long stalls within seconds fill it. */
     private final Sum recurring = new Sum(4, 9, 20);

@@ -41,6 +41,7 @@ final class LateWatch {
     /** A peer that is silent for longer is not late but gone. */
     private static final int GONE_TICKS = 8;
 
+    private static final int LARGE_BYTES = 128 << 10;
     private static final int TIMES_THE_MEDIAN = 3;
     private static final int TIMES_ITS_OWN = 2;
     private static final int TIMES_THE_LATEST = 3;
@@ -79,8 +80,14 @@ final class LateWatch {
         long usualGapNanos;
         long heardNanos;
 
+        /** Beats until then have waited for a large batch, as any leader's would. */
+        long loadedUntilNanos;
+
         /** The delay that its last beat told of. */
         long admittedNanos;
+
+        /** It was found late by its silence, and its next beat will show whether it was. */
+        boolean isUnconfirmed;
 
         List<Long> lateIds = List.of();
         LateTime lateTime;
@@ -90,6 +97,7 @@ final class LateWatch {
         Peer(NodeRef node, long run, int offsetMicros, long nowNanos) {
             this.node = node;
             this.heardNanos = nowNanos;
+            this.loadedUntilNanos = nowNanos;
             this.run = run;
             this.firstOffsetMicros = offsetMicros;
             this.lateTime = new LateTime(nowNanos);
@@ -125,7 +133,11 @@ final class LateWatch {
             contacts.setLate(peerId, false);
         }
         int transitMicros = offsetMicros - peer.firstOffsetMicros;
-        long delayNanos = TimeUnit.MICROSECONDS.toNanos(transitMicros + peer.quickest.note(-transitMicros, nowNanos))
+        long queuedNanos = TimeUnit.MICROSECONDS.toNanos(transitMicros + peer.quickest.note(-transitMicros, nowNanos));
+        if (batch.getRaft().size() >= LARGE_BYTES) {
+            peer.loadedUntilNanos = nowNanos + tickNanos;
+        }
+        long delayNanos = (nowNanos - peer.loadedUntilNanos < 0 ? 0 : queuedNanos)
                 + TimeUnit.MILLISECONDS.toNanos(beat.getDelayMillis());
         var _ = peer.peak.note(delayNanos, nowNanos);
         peer.usualGapNanos = Math.min(greetingNanos, peer.gaps.note(nowNanos - peer.heardNanos, nowNanos));
@@ -178,10 +190,13 @@ final class LateWatch {
         for (Peer peer : peers.values()) {
             long silenceNanos = loop.nanoTime() - peer.heardNanos;
             if (silenceNanos < GONE_TICKS * tickNanos && !contacts.isLate(peer.node.getId())) {
-                long delayNanos =
-                        silenceNanos + (peer.admittedNanos > limitNanos ? peer.admittedNanos : -peer.usualGapNanos);
-                judge(peer, delayNanos);
-                untilNextNanos = Math.min(untilNextNanos, limitNanos - delayNanos);
+                long delayNanos = silenceNanos + (peer.admittedNanos > limitNanos ? limitNanos : -peer.usualGapNanos);
+                var _ = peer.latest.note(delayNanos, loop.nanoTime());
+                long leftNanos = (long) (LateTime.UNBROKEN_LIMITS * (double) limitNanos) - delayNanos;
+                untilNextNanos = Math.min(untilNextNanos, leftNanos);
+                if (leftNanos <= 0 && standsOut(delayNanos)) {
+                    markLate(peer, delayNanos);
+                }
             }
         }
         return untilNextNanos;
@@ -190,13 +205,18 @@ final class LateWatch {
     private void judge(Peer peer, long delayNanos) {
         long nowNanos = loop.nanoTime();
         var _ = peer.latest.note(delayNanos, nowNanos);
-        if (contacts.isLate(peer.node.getId())) {
+        if (peer.isUnconfirmed && delayNanos <= tickNanos / 2) {
+            // It had nothing to say, as a member that has yet to hear that it is one.
+            contacts.setLate(peer.node.getId(), false);
+            peer.probationNanos = 0;
+        } else if (contacts.isLate(peer.node.getId())) {
             if (peer.lateTime.add(delayNanos, limitNanos / 2, nowNanos)) {
                 peer.probationEndNanos = nowNanos + peer.probationNanos;
             }
         } else if (peer.lateTime.add(delayNanos, limitNanos, nowNanos) && standsOut(delayNanos)) {
             markLate(peer, delayNanos);
         }
+        peer.isUnconfirmed = false;
     }
 
     /** When all become slow at once, the limit lags behind. So the delay must also be far above the others' latest. */
@@ -219,6 +239,7 @@ final class LateWatch {
                 "{} is {} ms late, and should not lead until it keeps up",
                 node.getName(),
                 TimeUnit.NANOSECONDS.toMillis(delayNanos));
+        peer.isUnconfirmed = nowNanos - peer.heardNanos > tickNanos / 2;
         contacts.setLate(node.getId(), true);
         onLate.run();
     }

@@ -106,6 +106,11 @@ final class StallWatch {
         lateness.hearPulse(peerId);
     }
 
+    /** By how much its own timer is overdue. After a stall, beats may leave before that has fired. */
+    long overdueNanos() {
+        return watching ? loop.nanoTime() - dueNanos : 0;
+    }
+
     /** To be called at each tick. */
     void tick() {
         lateness.tick();

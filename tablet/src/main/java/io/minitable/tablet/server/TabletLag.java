@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * By how much the tablets that are led here are overdue for a tick. It is the median of a few, since one that has lost its majority says
- * nothing of this server. The least lag of late is left out, since that is the way to the followers and back.
+ * By how much the tablets that are led here are overdue for a tick. It is the second best of a few, since one that is overloaded or has lost
+ * its majority says nothing of this server. The least lag of late is left out, since that is the way to the followers and back.
  */
 final class TabletLag {
     private static final int SAMPLED_TABLETS = 5;
+    private static final int LEAST_TABLETS = 3;
     private static final Duration LEAST_PERIOD = Duration.ofSeconds(10);
 
     private final Loop loop;
@@ -44,12 +45,12 @@ final class TabletLag {
                 times[count++] = replica.last();
             }
         }
-        if (count == 0) {
+        if (count < LEAST_TABLETS) {
             return 0;
         }
         Arrays.sort(times, 0, count);
         long nowNanos = loop.nanoTime();
-        long lagMicros = Math.max(0, clock.lowerBoundMicros() - times[count / 2]);
+        long lagMicros = Math.max(0, clock.lowerBoundMicros() - times[count - 2]);
         long overdueMicros = lagMicros + least.note(-lagMicros, nowNanos) - timer.intervalMicros();
         // A new leader inherits the lag of the last.
         return Math.clamp(TimeUnit.MICROSECONDS.toNanos(overdueMicros), 0, nowNanos - changedNanos);
