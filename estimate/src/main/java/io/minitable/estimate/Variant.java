@@ -136,6 +136,11 @@ public enum Variant {
         return marker(SUSPECT, value);
     }
 
+    /** The expression without the marks of {@link #suspect}, which every variant fills in alike. */
+    public static Scalar withoutSuspects(Scalar scalar) {
+        return Trees.replace(scalar, part -> isSuspect(part) ? part.children().getFirst() : part);
+    }
+
     /** A bound, which a part of the sample draws in towards its estimate, so that it does not drift with the rate. */
     static Scalar bound(Scalar bound, Scalar estimate) {
         return Numbers.isNumber(bound.type()) ? marker(BOUND, bound, estimate) : bound;

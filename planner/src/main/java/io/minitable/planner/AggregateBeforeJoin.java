@@ -68,7 +68,7 @@ final class AggregateBeforeJoin {
     }
 
     /** It also parts a filter's own conditions from the correlated ones. */
-    private static Aggregation withoutProjections(Aggregation groups) {
+    static Aggregation withoutProjections(Aggregation groups) {
         if (groups.input() instanceof Project(Relation input, List<Binding> bindings)
                 && Stream.of(groups, groups.input())
                         .allMatch(each -> each.scalars().stream().allMatch(Trees::isMovable))) {
@@ -202,22 +202,13 @@ final class AggregateBeforeJoin {
             return partOf(Aggregates.call(partial.name(), null, partial.type(), arguments))
                     .map(part -> Numbers.onlyIf(overGroups(filter), part));
         } else if (isOfRows(partial)) {
-            return Optional.of(unlessPadded(partials.add(partial), ofOneRow(partial, Numbers.whole(1))));
+            return Optional.of(unlessPadded(partials.add(partial), EqualRows.aggregate(partial, Numbers.whole(1))));
         }
         Scalar weight = Scalars.call("coalesce", rowCount, Numbers.whole(1));
         return partial.name().equals("sum")
                 ? Optional.empty()
-                : Optional.of(ofOneRow(partial.map(this::overGroups), weight));
+                : Optional.of(EqualRows.aggregate(partial.map(this::overGroups), weight));
     }
 
-    /** The aggregate of one row, which counts so many times. */
-    private static Scalar ofOneRow(Aggregate partial, Scalar weight) {
-        Scalar value = weight;
-        for (Scalar argument : partial.arguments()) {
-            value = partial.name().equals("count")
-                    ? Numbers.choice(Scalars.call("is null", argument), Numbers.whole(0), weight)
-                    : Numbers.stored(argument, partial.type());
-        }
-        return partial.filter() == null ? value : Numbers.onlyIf(partial.filter(), value);
-    }
+    
 }

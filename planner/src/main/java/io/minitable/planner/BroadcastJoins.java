@@ -54,6 +54,8 @@ public final class BroadcastJoins {
     private final SideDrafts drafts;
     private final KeepDimensions keeper;
     private final TimeGrids grids;
+    private final JoinBySteps steps;
+    private final boolean sendsGroups;
 
     private BroadcastJoins(
             Relation query,
@@ -62,6 +64,8 @@ public final class BroadcastJoins {
             Set<Scan> dimensions,
             boolean sendsGroups) {
         this.grids = new TimeGrids(query);
+        this.steps = new JoinBySteps(this::isSampled, grids, variables);
+        this.sendsGroups = sendsGroups;
         this.dimensions = dimensions;
         this.variables = variables;
         this.origins = origins;
@@ -71,7 +75,7 @@ public final class BroadcastJoins {
     }
 
     /**
-     * A plan with the same answer as that of {@link Plan#of}, if the query has a join or a subquery.
+     * A plan with the same answer as that of {@link Plan#of}, if the query has a join, a subquery or a window over sampled rows.
      *
      * @param sendsGroups false once the groups of a sample have proved too many for a side
      */
@@ -81,11 +85,14 @@ public final class BroadcastJoins {
             Function<Scan, Origin> origins,
             Set<Scan> dimensions,
             boolean sendsGroups) {
-        return Trees.contains(query, Join.class::isInstance)
-                        || Trees.containsScalar(query, Scalar.Subquery.class::isInstance)
-                ? Optional.of(
-                        new BroadcastJoins(query, variables, origins, dimensions, sendsGroups).joined(query, List.of()))
-                : Optional.empty();
+        var joins = new BroadcastJoins(query, variables, origins, dimensions, sendsGroups);
+        return Trees.contains(query, joins::mayJoin) ? Optional.of(joins.joined(query, List.of())) : Optional.empty();
+    }
+
+    private boolean mayJoin(Relation operator) {
+        return operator instanceof Join
+                || Trees.hasScalar(operator, Scalar.Subquery.class::isInstance)
+                || (operator instanceof Relation.Windowing && AggregateBeforeJoin.listedSamples(operator, this::isSampled) > 0);
     }
 
     private JoinedPlan joined(Relation query, List<Variant> variants) {
@@ -100,16 +107,19 @@ public final class BroadcastJoins {
                 && !dimensions.contains(scan);
     }
 
-    private Relation rewrite(Relation relation, List<Variant> above) {
+    private Relation rewrite(Relation written, List<Variant> above) {
+        Relation relation = sendsGroups ? steps.inSubqueries(written) : written;
         List<Variant> variants = Stream.concat(above.stream(), Probe.variantsAt(relation).stream())
                 .distinct()
                 .toList();
         Optional<Relation> pushed = switch (relation) {
-            case Aggregation groups -> aggregated(groups, variants);
+            case Aggregation groups -> besideOwnGroups(groups, variants)
+                            .or(() -> bySteps(groups, variants))
+                            .or(() -> aggregated(groups, groups, variants));
             case Limit limit
-            when limit.input() instanceof Sort sort ->
-                overPipeline(sort, variants)
-                        .<Relation>map(sorted -> new Project(
+            when limit.input() instanceof Sort sort -> overPipeline(sort, variants)
+                                .or(() -> JoinOwnGroups.apply(sort, this::isSampled, variables).flatMap(forms -> overPipeline(forms.forShards(), variants)))
+                                .<Relation>map(sorted -> new Project(
                                 new Limit(sorted, limit.count(), limit.offset()), Binding.passThrough(limit.columns())))
                         .or(() -> FirstRowsOfEachKey.apply(limit, sort, this::isSampled, variables));
             default -> Optional.empty();
@@ -117,8 +127,26 @@ public final class BroadcastJoins {
         return pushed.orElseGet(() -> Trees.mapChildren(relation, child -> rewrite(child, variants)));
     }
 
-    /** Either the shards join each row and then group it, or they group the rows and the gateway joins the groups. */
-    private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
+    private Optional<Relation> besideOwnGroups(Aggregation groups, List<Variant> variants) {
+        return JoinOwnGroups.apply(groups, this::isSampled, variables)
+                .flatMap(forms -> forms.forGateway() instanceof Aggregation forGateway
+                        ? aggregated(forGateway, forms.forShards(), variants)
+                        : Optional.of(rewrite(forms.forGateway(), variants)));
+    }
+
+    private Optional<Relation> bySteps(Aggregation groups, List<Variant> variants) {
+        return Optional.of(groups)
+                .filter(_ -> sendsGroups)
+                .flatMap(steps::apply)
+                .flatMap(stepped -> stepped instanceof Aggregation ? overPipeline(stepped, variants) : Optional.of(rewrite(stepped, variants)));
+    }
+
+    /**
+     * Either the shards join each row and then group it, or they group the rows and the gateway joins the groups.
+     *
+     * @param forShards the same aggregation, in the form for the first way
+     */
+    private Optional<Relation> aggregated(Aggregation groups, Relation forShards, List<Variant> variants) {
         Supplier<Optional<Grouped>> groupFirst =
                 Suppliers.memoize(() -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables)
                         .or(() -> withSitesGrouped(groups)));
@@ -128,7 +156,7 @@ public final class BroadcastJoins {
                         : groupFirst.get().map(grouped -> new EarlyGroups(grouped.early()));
         boolean groupsFirst = (joinsSeries(groups) && groupFirst.get().isPresent())
                 || early.filter(own -> own.areFetchedAnywayBy(groups.input())).isPresent();
-        Optional<Relation> joinFirst = groupsFirst ? Optional.empty() : overPipeline(groups, variants);
+        Optional<Relation> joinFirst = groupsFirst ? Optional.empty() : overPipeline(forShards, variants);
         if (early.filter(EarlyGroups::areCoarse).isPresent()) {
             joinFirst.ifPresent(drafts::keepSmall);
         }

@@ -57,7 +57,7 @@ record EarlyGroups(Aggregation early) {
                 .isPresent();
     }
 
-    private static boolean isMeasurement(Scalar key) {
+    static boolean isMeasurement(Scalar key) {
         SqlType type = key.type();
         boolean isContinuous = (Numbers.isNumber(type) && !type.isInteger())
                 || type.is(PgType.TIMESTAMP)

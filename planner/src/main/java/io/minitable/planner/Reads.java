@@ -151,7 +151,7 @@ final class Reads {
     boolean canSummarize(Pipeline pipeline, List<Binding> keys) {
         return origins.apply(pipeline.scan()) instanceof Origin.Sample sample
                 && sample.hasRoom()
-                && pipeline.exclusions().isEmpty()
+                
                 && pipeline.isRepeatable(keys)
                 && keys.stream()
                         .allMatch(key -> GroupKeys.canIdentify(key.value().type()));

@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -24,7 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The times of a query that come from {@code generate_series}, and so lie on a <i>grid</i>: a whole number of steps from an origin. A time
+ * The times of a query that come from {@code generate_series} or {@code date_trunc}, and so lie on a <i>grid</i>: a whole number of steps from an origin. A time
  * compares with all of them as the start of its own step does, so a range join needs only that.
  *
  * <pre>
@@ -32,6 +33,12 @@ import java.util.Set;
  * </pre>
  */
 final class TimeGrids {
+
+    private static final Scalar EPOCH = new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP);
+
+    /** For each unit of {@code date_trunc}, a step that all its results are whole numbers of. */
+    private static final Map<String, Long> UNITS = Map.of(
+            "minute", TimeUnit.MINUTES.toMicros(1), "hour", TimeUnit.HOURS.toMicros(1), "day", Interval.DAY_MICROS, "week", Interval.DAY_MICROS, "month", Interval.DAY_MICROS);
 
     private final Map<Variable, Scalar> definitions = new HashMap<>();
 
@@ -51,7 +58,7 @@ final class TimeGrids {
         for (Relation operator : Trees.operators(query)) {
             List<Binding> bindings = operator instanceof Project project
                     ? project.bindings()
-                    : operator instanceof Unnest unnest ? unnest.arrays() : List.of();
+                    : operator instanceof Unnest unnest ? unnest.arrays() : operator instanceof Relation.Aggregation groups ? groups.keys() : List.of();
             bindings.stream()
                     .filter(each -> !each.value().equals(each.variable()))
                     .forEach(each -> definitions.put(each.variable(), each.value()));
@@ -112,16 +119,16 @@ final class TimeGrids {
     /** Every date lies on the grid of days. */
     private Optional<Grid> gridOf(Scalar time) {
         if (time.type().is(PgType.DATE)) {
-            return Optional.of(
-                    new Grid(new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP), Interval.DAY_MICROS));
+            return Optional.of(new Grid(EPOCH, Interval.DAY_MICROS));
         }
         return switch (time) {
             case Variable variable -> gridOfColumn(variable);
             case Cast(Scalar value, SqlType type)
             when isTimestamp(type) && type.equals(SqlType.of(type.kind())) -> gridOf(value);
             case Call call when !call.type().is(PgType.TIMESTAMP) -> Optional.empty();
-            case Call call
-            when call.name().equals("generate_series") ->
+            case Call call when call.name().equals("date_trunc") && call.arguments().getFirst() instanceof Constant(String unit, var _) ->
+                Optional.ofNullable(UNITS.get(unit)).map(step -> new Grid(EPOCH, step));
+            case Call call when call.name().equals("generate_series") ->
                 Optional.of(call.arguments().getFirst())
                         .filter(start ->
                                 Trees.isMovable(start) && Trees.variables(start).isEmpty())

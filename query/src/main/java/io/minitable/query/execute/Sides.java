@@ -104,17 +104,16 @@ record Sides(
             return List.of(() -> fetch(execution, read, plan));
         }
         List<Layers.Layer> layers = Layers.of(partial, plan.sides(), sides);
-        Read first = layers.isEmpty()
-                ? partial.with(BindSides.apply(partial.fragment(), sides))
-                : layers.getFirst().read();
+        Read first = layers.getFirst().read().get();
         announcer.accept(first);
         List<Runnable> fetches = new ArrayList<>(List.of(() -> fetch(execution, first, plan)));
         layers.stream().skip(1).forEach(layer -> {
             if (Probe.OTHER_HALVES.contains(layer.first())) {
-                fetches.add(() -> execution.addForOtherHalves(read, () -> fetcher.apply(layer.read())));
+                fetches.add(() -> execution.addForOtherHalves(read, () -> fetcher.apply(layer.read().get())));
             } else {
-                announcer.accept(layer.read());
-                fetches.add(() -> execution.extend(read.name(), fetcher.apply(layer.read())));
+                Read later = layer.read().get();
+                announcer.accept(later);
+                fetches.add(() -> execution.extend(read.name(), fetcher.apply(later)));
             }
         });
         return fetches;

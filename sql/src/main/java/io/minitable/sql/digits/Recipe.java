@@ -1,5 +1,7 @@
 package io.minitable.sql.digits;
 
+import java.math.BigInteger;
+import java.util.function.Predicate;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
@@ -151,6 +153,11 @@ public final class Recipe {
      * its own scale instead, which needs no recipe for each row.
      */
     public static Scalar simplified(Scalar scalar) {
+        return simplified(scalar, _ -> false);
+    }
+
+    /** The same, and also for a recipe that many rows share. Its nearest number is an expression, which fails if it is out of range. */
+    public static Scalar simplified(Scalar scalar, Predicate<Scalar> isShared) {
         if (!(scalar instanceof Call call)
                 || !Set.of("<", "<=", ">", ">=").contains(call.name())
                 || !call.arguments().stream().allMatch(PlanFunction.RECIPE_KEY::is)) {
@@ -158,28 +165,32 @@ public final class Recipe {
         }
         Scalar left = call.arguments().getFirst().children().getFirst();
         Scalar right = call.arguments().getLast().children().getFirst();
-        return compared(left, call.name(), right)
-                .or(() -> compared(right, Conditions.mirrored(call.name()).orElseThrow(), left))
+        return compared(left, call.name(), right, isShared)
+                .or(() -> compared(right, Conditions.mirrored(call.name()).orElseThrow(), left, isShared))
                 .orElse(scalar);
     }
 
-    private static Optional<Scalar> compared(Scalar ofRow, String operator, Scalar bound) {
+    private static Optional<Scalar> compared(Scalar ofRow, String operator, Scalar bound, Predicate<Scalar> isShared) {
         Scalar exact = operandOf(ofRow).orElse(null);
-        if (exact == null
-                || !Numbers.isExact(exact.type())
-                || !(bound instanceof Scalar.Constant(String recipe, var _))) {
+        if (exact == null || !Numbers.isExact(exact.type())) {
             return Optional.empty();
         }
-        RoundingMode direction =
-                operator.equals(">") || operator.equals("<=") ? RoundingMode.FLOOR : RoundingMode.CEILING;
-        BigDecimal nearest = Recipes.evaluate(recipe)
-                .setScale(exact.type().isInteger() ? 0 : exact.type().scale(), direction);
+        boolean isDown = operator.equals(">") || operator.equals("<=");
+        int scale = exact.type().isInteger() ? 0 : exact.type().scale();
+        SqlType type = exact.type().isInteger() ? SqlType.BIGINT : SqlType.numeric(SqlType.MAX_DIGITS, scale);
+        if (!(bound instanceof Scalar.Constant(String recipe, var _))) {
+            BigDecimal unit = BigDecimal.ONE.movePointLeft(scale);
+            Scalar nearest = sequence(
+                    bound, word(BigInteger.TEN.pow(scale)), word("*"), word(isDown ? "floor" : "ceil"), word(unit.toPlainString()), word("*"));
+            return isShared.test(bound) ? Optional.of(Scalars.call(operator, exact, valueOf(nearest, type))) : Optional.empty();
+        }
+        BigDecimal nearest = Recipes.evaluate(recipe).setScale(scale, isDown ? RoundingMode.FLOOR : RoundingMode.CEILING);
         if (nearest.precision() > LONG_DIGITS) {
             return Optional.empty();
         }
         Scalar constant = exact.type().isInteger()
-                ? new Constant(nearest.longValueExact(), SqlType.BIGINT)
-                : Scalars.constant(nearest, SqlType.numeric(SqlType.MAX_DIGITS, nearest.scale()));
+                ? new Constant(nearest.longValueExact(), type)
+                : Scalars.constant(nearest, type);
         return Optional.of(Scalars.call(operator, exact, constant));
     }
 

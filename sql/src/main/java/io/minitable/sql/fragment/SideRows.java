@@ -19,9 +19,7 @@ record SideRows(Broadcast side) {
 
     /** Whether the rows all differ in their first so many columns. */
     boolean areUniqueIn(int columns) {
-        var rows = new EncodedRows(side.batches());
-        int[] order = rows.sorted();
-        return IntStream.range(1, order.length).noneMatch(i -> rows.agree(order[i - 1], order[i], columns));
+        return new EncodedRows(side.batches()).areUniqueIn(columns);
     }
 
     long leastDifference(SideRows other) {

@@ -1,5 +1,7 @@
 package io.minitable.types.batch;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.RowBatch;
@@ -74,6 +76,19 @@ public final class EncodedRows {
     /** Begins a row of the writer with the first so many cells of one of these. */
     public void copy(int row, int columns, RowBatchWriter out) {
         out.addCells(columns, bytes, starts[row], endOf(row, columns) - starts[row]);
+    }
+
+    /** The last cell of a row, which is an integer. */
+    public long lastLong(int row) {
+        cursor.seek(endOf(row, cells.length - 1));
+        checkState(cursor.hasValue());
+        return cursor.readLong();
+    }
+
+    /** Whether the rows all differ in their first so many cells. */
+    public boolean areUniqueIn(int columns) {
+        int[] order = sorted();
+        return IntStream.range(1, order.length).noneMatch(i -> agree(order[i - 1], order[i], columns));
     }
 
     /** The Java values of a row. */

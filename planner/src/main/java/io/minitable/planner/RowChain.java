@@ -1,0 +1,98 @@
+package io.minitable.planner;
+
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Relation.Aggregation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import io.minitable.sql.tree.Relation.Limit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.function.Scalars;
+import java.util.Set;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.estimate.Variant;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.Relation.Scan;
+
+/**
+ * The filters and windows between the rows of one sample and an operator, with every projection among them written out. It begins at the
+ * first operator that looks at other rows than its own, by a window or by an aggregate in a correlated subquery.
+ *
+ * @param steps from the rows up. Each is a filter or a windowing, whose own input means nothing
+ * @param outputs the definitions of the columns that the operator reads
+ */
+record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outputs) {
+    private static final int MAX_EXPRESSION_SIZE = 2_000;
+
+    static Optional<RowChain> below(Relation operator, Predicate<Scan> isSampled) {
+        List<Relation> chain = new ArrayList<>(List.of(operator));
+        Relation rows = operator.inputs().getFirst();
+        while (rows instanceof Filter || rows instanceof Project || rows instanceof Windowing) {
+            chain.add(rows);
+            rows = rows.inputs().getFirst();
+        }
+        while (!chain.isEmpty() && !looksAtOtherRows(chain.getLast())) {
+            rows = chain.removeLast();
+        }
+        if (chain.isEmpty()
+                || AggregateBeforeJoin.listedSamples(rows, isSampled) != 1
+                || !isRepeatable(rows)
+                || !Trees.outerVariables(operator).isEmpty()
+                || Trees.containsScalar(operator, Scalars::isVolatile)) {
+            return Optional.empty();
+        }
+        List<Relation> steps = new ArrayList<>();
+        Map<Variable, Scalar> definitions = new HashMap<>();
+        Substitution inlining = Substitution.of(definitions);
+        for (Relation step : chain.subList(1, chain.size()).reversed()) {
+            Relation inlined = step.map(input -> input, scalar -> Variant.withoutSuspects(inlining.apply(scalar)));
+            if (inlined.scalars().stream().anyMatch(scalar -> Trees.size(scalar) > MAX_EXPRESSION_SIZE)) {
+                return Optional.empty();
+            } else if (inlined instanceof Project project) {
+                definitions.putAll(Trees.definitions(project.bindings()));
+            } else {
+                steps.add(inlined);
+            }
+        }
+        return Optional.of(new RowChain(rows, steps, definitions));
+    }
+
+    /** Whether it has the same rows each time it is read at one watermark. A limit or a window may break ties either way. */
+    static boolean isRepeatable(Relation rows) {
+        return !Trees.contains(rows, operator -> operator instanceof Limit || operator instanceof Windowing)
+                && !Trees.containsScalar(rows, Scalars::isVolatile);
+    }
+
+    private static boolean looksAtOtherRows(Relation operator) {
+        return operator instanceof Windowing || Trees.hasScalar(operator, RowChain::aggregatesForEachRow);
+    }
+
+    static boolean aggregatesForEachRow(Scalar part) {
+        return part instanceof Subquery subquery
+                && Trees.contains(
+                        subquery.relation(),
+                        inner -> inner instanceof Aggregation && !Trees.outerVariables(inner).isEmpty())
+                && !Trees.outerVariables(subquery.relation()).isEmpty();
+    }
+
+    /** An expression of the operator above, in the terms of the steps. */
+    Scalar inline(Scalar scalar) {
+        return SplitAggregates.isGrouping(scalar) ? scalar : Variant.withoutSuspects(Substitution.of(outputs).apply(scalar));
+    }
+
+    /** Whether it is computed from one row's own columns, and from some of them. */
+    boolean isOfRow(Scalar scalar) {
+        Set<Variable> used = Trees.variables(scalar);
+        return !used.isEmpty() && rows.columns().containsAll(used) && Trees.isMovable(scalar) && !(scalar instanceof Aggregate) && !(scalar instanceof Window);
+    }
+}

@@ -1,0 +1,101 @@
+package io.minitable.query.execute;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.minitable.core.MinitableException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.minitable.core.SqlState;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Windows over rows, correlated aggregates and distinct counts in rolling windows, which become joins with a sample's own groups. */
+class OwnGroupsTest extends OnCrawlTables {
+    private static final int FEW_ROWS = Crawl.DOCS / 4;
+    private static final String DAYS = "generate_series(timestamptz '2025-12-31', '2026-01-06', '1 day') d";
+
+    /** {@code #} marks where TABLESAMPLE goes. */
+    static Stream<String> queries() {
+        return """
+            SELECT ok, count(*) FILTER (WHERE bytes > 2 * m), count(*) FROM (SELECT ok, bytes, avg(bytes) OVER (PARTITION BY lang) m FROM docs #) t GROUP BY 1
+            SELECT ok, sum(s) FROM (SELECT ok, score / sum(score) OVER () s FROM docs #) t GROUP BY 1
+            SELECT ok, sum(s) FROM (SELECT ok, score / sum(score) OVER (PARTITION BY lang) s FROM docs # WHERE bytes > 300) t GROUP BY 1
+            SELECT ok, count(*) FROM (SELECT ok, (score - avg(score) OVER w) / stddev(score) OVER w z FROM docs # WINDOW w AS (PARTITION BY lang)) t WHERE z > 1 GROUP BY 1
+            SELECT count(*), avg(score) FROM (SELECT score, avg(score) OVER (PARTITION BY lang) a, avg(score) OVER (PARTITION BY ok) b, count(bytes) OVER () n FROM docs #) t WHERE score > a AND score < 1.5 * b AND n > 5
+            SELECT n > 500, ok, grouping(ok), count(*), sum(cost) FROM (SELECT ok, cost, count(*) OVER (PARTITION BY lang, ok) n FROM docs #) t GROUP BY ROLLUP (1, 2)
+            SELECT count(*) FILTER (WHERE cost >= a), count(*) FILTER (WHERE a > cost), count(*) FILTER (WHERE bytes <= b) FROM (SELECT cost, bytes, avg(cost) OVER w a, avg(bytes) OVER w b FROM docs # WINDOW w AS (PARTITION BY lang)) t
+            SELECT sum(CASE WHEN score < 0 THEN 1 / m ELSE score END) FROM (SELECT score, avg(score) OVER (PARTITION BY lang) m FROM docs #) t WHERE m < 0 OR score > 3
+            SELECT count(*), sum(score / m) FROM (SELECT score, avg(score) OVER () m FROM docs # WHERE lang = 'none') t
+            SELECT family, count(*) FROM (SELECT family, score, avg(score) OVER (PARTITION BY family) m FROM docs # JOIN langs ON lang = code) t WHERE score > m GROUP BY 1
+            SELECT count(DISTINCT lang), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes / 100) FROM (SELECT *, avg(score) OVER (PARTITION BY ok) m FROM docs #) t WHERE score > m
+            SELECT url, score - avg(score) OVER (PARTITION BY lang) s FROM docs # ORDER BY s DESC, url LIMIT 5
+            SELECT lang, count(*), avg(score) FROM (SELECT lang, score, percent_rank() OVER (PARTITION BY lang ORDER BY bytes / 500) q FROM docs #) t WHERE q > 0.7 GROUP BY 1
+            SELECT DISTINCT bytes / 500, cume_dist() OVER (ORDER BY bytes / 500 DESC NULLS LAST) FROM docs #
+            SELECT ok, avg(p), avg(c) FROM (SELECT ok, percent_rank() OVER (ORDER BY lang) p, cume_dist() OVER (PARTITION BY ok ORDER BY lang NULLS FIRST) c FROM docs #) t GROUP BY 1
+            SELECT q, count(*), count(b), min(b), max(b), sum(b), avg(b), stddev(b) FROM (SELECT bytes / 100 b, ntile(7) OVER (ORDER BY bytes / 100) q FROM docs #) t GROUP BY 1
+            SELECT ok, q, count(*), sum(c) FILTER (WHERE c > 2), avg(c::float8) FROM (SELECT ok, round(cost, -1) c, ntile(4) OVER (PARTITION BY ok ORDER BY round(cost, -1) DESC) q FROM docs #) t WHERE q <> 2 GROUP BY 1, 2
+            SELECT ok, count(*) FROM docs d # WHERE bytes > (SELECT avg(bytes) FROM docs e # WHERE e.lang = d.lang) GROUP BY 1
+            SELECT count(*), count(*) FILTER (WHERE score > (SELECT avg(score) FROM docs e # WHERE e.ok = d.ok AND e.fetched::date = d.fetched::date)) FROM docs d #
+            SELECT (SELECT count(*) FROM langs WHERE code > lang), count(*) FROM docs # GROUP BY 1
+            SELECT d, count(DISTINCT bytes % 20), count(*) FROM @ JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' AND ok GROUP BY 1
+            SELECT d, count(DISTINCT bytes % 20) FROM docs #, @ WHERE fetched > d - interval '36 hours' AND fetched <= d GROUP BY 1
+            SELECT d::date, count(DISTINCT lang) FILTER (WHERE fetched >= d), count(DISTINCT bytes % 20), sum(cost) FROM @ LEFT JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
+            SELECT d, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE ok AND fetched::date BETWEEN d::date - 1 AND d::date) FROM @
+            SELECT d, count(DISTINCT bytes % 20) FROM (SELECT DISTINCT date_trunc('day', fetched) d FROM docs #) t JOIN docs # ON fetched > d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
+            SELECT coalesce(t.lang, 'other'), count(DISTINCT bytes % 20), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes / 100), count(*) FROM docs d # LEFT JOIN (SELECT lang FROM docs # GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 2) t USING (lang) GROUP BY 1
+            """.replace("@", DAYS).lines();
+    }
+
+    @ParameterizedTest
+    @MethodSource("queries")
+    void theAnswerIsThatOfTheQueryAsWritten(String template) {
+        String sql = template.replace("#", "TABLESAMPLE BERNOULLI (50)");
+
+        assertThat(Crawl.comparable(template, tables.run(sql, null, 3))).as(sql).isEqualTo(Crawl.comparable(template, tables.unsplit(sql)));
+        assertThat(tables.rowsShipped()).as(sql).isLessThan(FEW_ROWS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("queries")
+    void estimatesAndRefusalsAreThoseOfThePlainPlan(String template) {
+        String sql = template.replace("#", "");
+        for (String rate : List.of("100%", "50%", "2%")) {
+            List<String> expected = outcome(sql, () -> plainly(tables.surveyed(sql, rate, 2)));
+            assertThat(outcome(sql, () -> tables.run(sql, rate, 2))).as("%s at %s", sql, rate).isEqualTo(expected);
+            assertThat(tables.rowsShipped()).as("%s at %s", sql, rate).isLessThan(FEW_ROWS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 64, 999, 5_000})
+    void tilesHaveTheirSizesWhetherOrNotThereAreRowsForAll(int tiles) {
+        String sql = "SELECT q, count(*), min(hits), max(hits) FROM (SELECT hits, ntile(%d) OVER (ORDER BY hits) q FROM events) t GROUP BY 1 ORDER BY 1"
+                .formatted(tiles);
+
+        assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
+        assertThat(tables.rowsShipped()).isLessThan(20);
+    }
+
+    @Test
+    void aValueThatNoRowNeedsFailsNoQuery() {
+        String sql = "SELECT count(CASE WHEN score < 0 THEN 1 / (m - m) END) FROM (SELECT score, avg(score) OVER (PARTITION BY lang) m FROM docs) t";
+
+        assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
+    }
+
+    private static List<List<@Nullable Object>> plainly(PreparedQuery query) {
+        return tables.run(query, query.plan(1L), 2);
+    }
+
+    private static List<String> outcome(String sql, Supplier<List<List<@Nullable Object>>> rows) {
+        try {
+            return Crawl.comparable(sql, rows.get());
+        } catch (MinitableException refusal) {
+            assertThat(refusal.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+            return List.of(refusal.getMessage());
+        }
+    }
+}
