@@ -3,6 +3,7 @@ package io.minitable.planner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import io.minitable.types.batch.BatchSeries;
+import io.minitable.types.batch.CellCursor;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.batch.EncodedRows;
@@ -43,7 +44,12 @@ public final class Layers {
     private record Varying(Side.OnShards use, EncodedRows rows, int[] excluded) {
         static Varying of(Side.OnShards use, Broadcast all) {
             var rows = new EncodedRows(all.batches());
-            return new Varying(use, rows, IntStream.range(0, rows.count()).map(row -> (int) rows.lastLong(row)).toArray());
+            return new Varying(use, rows, IntStream.range(0, rows.count())
+                    .map(row -> {
+                        CellCursor last = rows.cell(row, rows.types().size() - 1);
+                        return last.hasValue() ? (int) last.readLong() : 0;
+                    })
+                    .toArray());
         }
 
         /** Without the last column. */

@@ -71,7 +71,8 @@ public final class LogicBodies {
                 : (row, one, other) -> ValueOrder.compare(row.value(one), row.value(other));
     }
 
-    private static int compareSettled(double one, double other) {
+    /** The order of two floating numerics, which are equal if their first 15 digits are. */
+    public static int compareSettled(double one, double other) {
         return one == other || !(Math.abs(one - other) <= CLOSE * Math.abs(other)) || Double.isInfinite(other)
                 ? ValueOrder.compareReals(one, other)
                 : NumericBodies.settled(one).compareTo(NumericBodies.settled(other));

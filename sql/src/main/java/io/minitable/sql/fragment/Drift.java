@@ -1,11 +1,14 @@
 package io.minitable.sql.fragment;
 
+import io.minitable.types.batch.CellType;
 import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
+import io.minitable.types.batch.CellCursor;
+import io.minitable.sql.function.Literals;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -83,21 +86,30 @@ public record Drift(List<Crossing> crossings, List<List<BigDecimal>> shifts) {
                     : -1;
             if (position >= 0 && !(crossing instanceof Crossing.Where)) {
                 SqlType type = joins.get(i).columns().get(position).type();
-                Predicate<BigDecimal> crosses = test(crossing, rough);
-                return joining(
-                        shape,
-                        i,
-                        shape.sides()
-                                .get(i)
-                                .rows()
-                                .filter(row -> {
-                                    BigDecimal value = Affine.valueOf(EngineValues.exactConstant(row[position], type));
-                                    return value == null ? row[position] != null : crosses.test(value);
-                                })
-                                .toList());
+                return joining(shape, i, shape.sides().get(i).where(position, testOfCells(crossing, rough, type)));
             }
         }
         return null;
+    }
+
+    /** A side may have a million rows, so integers and times are compared with a span as they are. An infinite one always passes. */
+    private static Predicate<CellCursor> testOfCells(Crossing crossing, Affine rough, SqlType type) {
+        CellType cell = CellType.of(Literals.type(type));
+        if (crossing instanceof Crossing.Between between && cell.isWhole()) {
+            Affine.Span span = rough.baseWhere(between.span());
+            long low = Math.round(Math.ceil(Math.nextDown(span.low().doubleValue())));
+            long high = Math.round(Math.floor(Math.nextUp(span.high().doubleValue())));
+            long infinite = cell == CellType.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE;
+            return cursor -> {
+                long base = cursor.readLong();
+                return (low <= base && base <= high) || Math.abs(base) == infinite;
+            };
+        }
+        Predicate<BigDecimal> crosses = test(crossing, rough);
+        return cursor -> {
+            BigDecimal base = Affine.valueOf(EngineValues.exactConstant(cursor.readObject(cell), type));
+            return base == null || crosses.test(base);
+        };
     }
 
     /** Whether a row can be in a crossing, given the base of its value. */

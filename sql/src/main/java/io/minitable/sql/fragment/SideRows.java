@@ -1,5 +1,7 @@
 package io.minitable.sql.fragment;
 
+import java.util.function.Predicate;
+import io.minitable.types.batch.CellCursor;
 import io.minitable.types.batch.EncodedRows;
 import io.minitable.types.batch.RowBatches;
 import java.util.ArrayList;
@@ -13,8 +15,17 @@ record SideRows(Broadcast side) {
     /** A side is like another if no more than one row in this many differs. */
     private static final int FEW = 8;
 
-    Stream<@Nullable Object[]> rows() {
-        return side.batches().stream().flatMap(batch -> RowBatches.rows(batch).stream());
+    /** The rows in which a column is not NULL and passes a test, which is given a cursor at the value. */
+    List<@Nullable Object[]> where(int column, Predicate<CellCursor> test) {
+        var rows = new EncodedRows(side.batches());
+        List<@Nullable Object[]> passing = new ArrayList<>();
+        for (int row = 0; row < rows.count(); row++) {
+            CellCursor cell = rows.cell(row, column);
+            if (cell.hasValue() && test.test(cell)) {
+                passing.add(rows.values(row));
+            }
+        }
+        return passing;
     }
 
     /** Whether the rows all differ in their first so many columns. */

@@ -66,6 +66,14 @@ public enum CellType {
         };
     }
 
+    /** Whether a value is written as one {@code long}: an integer, days or microseconds. */
+    public boolean isWhole() {
+        return switch (this) {
+            case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+            default -> false;
+        };
+    }
+
     public boolean travelsAsText() {
         return compareTo(INTERVAL) >= 0;
     }

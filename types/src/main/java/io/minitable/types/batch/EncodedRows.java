@@ -1,6 +1,6 @@
 package io.minitable.types.batch;
 
-import static com.google.common.base.Preconditions.checkState;
+
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -78,11 +78,10 @@ public final class EncodedRows {
         out.addCells(columns, bytes, starts[row], endOf(row, columns) - starts[row]);
     }
 
-    /** The last cell of a row, which is an integer. */
-    public long lastLong(int row) {
-        cursor.seek(endOf(row, cells.length - 1));
-        checkState(cursor.hasValue());
-        return cursor.readLong();
+    /** A cursor at the start of a cell, which lasts until the next call of any method. */
+    public CellCursor cell(int row, int column) {
+        cursor.seek(endOf(row, column));
+        return cursor;
     }
 
     /** Whether the rows all differ in their first so many cells. */

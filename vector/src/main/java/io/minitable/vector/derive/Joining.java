@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
 
 /** One query's join to a small side, whose index is kept for other queries under the side's name. */
 final class Joining {
-    /** The most that an index of one key takes for a row, beyond its values. One of dense integers takes a quarter of that. */
+    /** The most that an index of one key takes for a row, beyond its values. One of dense integers takes none. */
     private static final int BYTES_A_ROW = 64;
 
     private record Key(String side, List<SqlType> types, List<Boolean> matchNulls) {}
@@ -43,7 +43,7 @@ final class Joining {
         this.side = cache.get(
                 key,
                 SideIndex.class,
-                () -> new SideIndex(SideColumns.of(key.types, rows), rows.rowCount(), key.matchNulls));
+                () -> new SideIndex(SideColumns.of(key.types, rows), key.matchNulls));
     }
 
     private static boolean hasEqualSpellings(SqlType type) {
@@ -77,23 +77,17 @@ final class Joining {
     /** A block's rows all have one match if the join is on the start of the table's key. */
     private void matchAll(
             DerivedSource input, List<BlockColumn> keys, long[] wanted, BiConsumer<Source, long[]> output) {
-        int match = side.firstRows[side.groupsOf(keys, new Selection(1, Bitmaps.all(1)), cache)[0]];
-        if (match != side.unmatched() || step.keepsUnmatched()) {
+        int match = side.groupsOf(keys, new Selection(1, Bitmaps.all(1)), cache)[0];
+        if (match != SideIndex.UNMATCHED || step.keepsUnmatched()) {
             MatchedRows.SideValues values =
                     (position, _) -> Gather.repeated(side.columns.get(position), match, input.rowCount());
             output.accept(new MatchedRows(input, step.columns(), values), wanted);
         }
     }
 
-    /** The array has each row's group, and is given its match instead. */
+    
     private void matchOnce(DerivedSource input, Selection selection, int[] matches, BiConsumer<Source, long[]> output) {
-        int unmatched = side.unmatched();
-        int signs = -1;
-        for (int i = 0; i < matches.length; i++) {
-            matches[i] = side.firstRows[matches[i]];
-            signs &= matches[i] - unmatched;
-        }
-        long[] matched = signs < 0 ? selection.wanted : selection.wantedExcept(matches, unmatched);
+        long[] matched = selection.wantedExcept(matches, SideIndex.UNMATCHED);
         MatchedRows.SideValues values = (position, wanted) -> {
             Selection rows = selection.isDense ? new Selection(input.rowCount(), wanted) : selection;
             int[] from = selection.isDense ? Gather.at(matches, rows) : matches;
@@ -112,14 +106,14 @@ final class Joining {
             DerivedSource input, Selection selection, int[] groups, BiConsumer<Source, long[]> output) {
         int[] times = Heap.ints(groups.length);
         for (int i = 0; i < groups.length; i++) {
-            groups[i] = side.sizeOf(groups[i]) == 0 ? 0 : groups[i];
-            times[i] = selection.wants(i) && (groups[i] != 0 || step.keepsUnmatched()) ? side.sizeOf(groups[i]) : 0;
+            boolean isKept = selection.wants(i) && (groups[i] != SideIndex.UNMATCHED || step.keepsUnmatched());
+            times[i] = isKept ? side.startOf(groups[i] + 1) - side.startOf(groups[i]) : 0;
         }
         for (var repeats = new Repeats(times); repeats.hasNext(); ) {
             Repeats.Part part = repeats.next(selection.rows);
             int[] matches = Heap.ints(part.count());
             for (int i = 0; i < matches.length; i++) {
-                matches[i] = side.rows[side.starts[groups[part.positions()[i]]] + part.places()[i]];
+                matches[i] = side.startOf(groups[part.positions()[i]]) + part.places()[i];
             }
             RepeatedRows.AddedColumns columns = (position, rows, source) ->
                     Gather.of(side.columns.get(position), Gather.at(matches, rows), rows, source.scratch);

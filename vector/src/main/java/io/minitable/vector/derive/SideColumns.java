@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.page.Page;
 import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -15,18 +16,18 @@ import java.time.LocalDateTime;
 import java.util.List;
 import java.util.UUID;
 
-/** Turns the rows of a join's small side into columns, with one more row that is all NULL. Strings are coded. */
+/** Turns the rows of a join's small side into columns. Strings are coded. */
 final class SideColumns {
     private SideColumns() {}
 
-    static List<BlockColumn> of(List<SqlType> types, Broadcast side) {
+    static Page of(List<SqlType> types, Broadcast side) {
         List<String> cellTypes = types.stream().map(DuckDbSql::type).toList();
         if (!side.batches().stream().allMatch(batch -> batch.getTypesList().equals(cellTypes))) {
             throw new Unsupported("a join's side of other types");
         }
-        PageBuilder page = builder(types, side.rowCount() + 1);
+        PageBuilder page = builder(types, side.rowCount());
         side.batches().forEach(page::add);
-        page.add(new Object[types.size()]);
+        
         return finish(page);
     }
 
@@ -42,7 +43,7 @@ final class SideColumns {
                 default -> throw new Unsupported("a constant of an odd type");
             }
         });
-        return finish(page).getFirst();
+        return finish(page).columns().getFirst().toBlockColumn();
     }
 
     /** It refuses the types that expressions cannot be given. */
@@ -51,11 +52,11 @@ final class SideColumns {
         return new PageBuilder(types, rowCount);
     }
 
-    private static List<BlockColumn> finish(PageBuilder page) {
-        List<Column> columns = page.finish().columns();
-        if (columns.stream().anyMatch(column -> column.highs() != null)) {
+    private static Page finish(PageBuilder builder) {
+        Page page = builder.finish();
+        if (page.columns().stream().anyMatch(column -> column.highs() != null)) {
             throw new Unsupported("a numeric of many digits");
         }
-        return columns.stream().map(Column::toBlockColumn).toList();
+        return page;
     }
 }

@@ -1,30 +1,29 @@
 package io.minitable.vector.derive;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.heap.Heap;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import io.minitable.vector.page.Page;
+import io.minitable.vector.page.Column;
 
 /**
- * The small side of a join as columns, with its rows grouped by their keys. Groups are numbered from 1, and group 0 stands
- * for no match: it has just the row of NULLs that ends the columns. It never changes.
+ * The small side of a join as columns, with its rows in the order of their keys' groups. Groups are numbered from 1, and none is empty.
+ * Group 0 stands for no match, and has just row 0, which is all NULL. So if no group has two rows, a group's number is that of its row. It
+ * never changes.
  */
 final class SideIndex implements DerivedCache.Entry {
+    static final int UNMATCHED = 0;
+
     final List<BlockColumn> columns;
-
-    /** A group's rows lie in {@link #rows} from its entry to the next. */
-    final int[] starts;
-
-    final int[] rows;
 
     /** Whether no group has two rows. */
     final boolean isUnique;
 
-    /** Each group's first row, or the row of NULLs if it has none. */
-    final int[] firstRows;
+    /** A group's rows go from its entry to the next. A unique side needs none. */
+    private final int[] starts;
 
     private final List<SideKey> keys = new ArrayList<>();
 
@@ -32,13 +31,14 @@ final class SideIndex implements DerivedCache.Entry {
     private final List<LongIds> pairs = new ArrayList<>();
 
     /** The keys are the first columns, each with a flag that says whether NULL matches NULL. */
-    SideIndex(List<BlockColumn> columns, int rowCount, List<Boolean> matchNulls) {
-        this.columns = columns;
-        int[] groups = oneGroup(rowCount);
-        int groupCount = 1;
+    SideIndex(Page side, List<Boolean> matchNulls) {
+        int rowCount = side.rowCount();
+        int[] groups = filled(rowCount, 1);
+        int groupCount = Math.min(1, rowCount);
         for (int i = 0; i < matchNulls.size(); i++) {
-            keys.add(new SideKey(columns.get(i), matchNulls.get(i)));
-            int[] ids = keys.get(i).ownIds(rowCount);
+            BlockColumn column = side.columns().get(i).toBlockColumn();
+            keys.add(new SideKey(column, matchNulls.get(i)));
+            int[] ids = keys.get(i).ownIds(column);
             if (i > 0) {
                 var pair = new LongIds(rowCount);
                 int[] before = groups;
@@ -49,24 +49,18 @@ final class SideIndex implements DerivedCache.Entry {
             groups = ids;
             groupCount = i == 0 ? keys.getFirst().count() : pairs.getLast().count();
         }
-        this.starts = startsOf(groups, groupCount);
-        this.rows = Heap.ints(starts[groupCount + 1]);
-        rows[0] = rowCount;
-        int[] next = starts.clone();
-        for (int row = 0; row < rowCount; row++) {
-            if (groups[row] != 0) {
-                rows[next[groups[row]]++] = row;
-            }
-        }
-        this.isUnique = IntStream.rangeClosed(0, groupCount).allMatch(group -> sizeOf(group) <= 1);
-        this.firstRows = IntStream.rangeClosed(0, groupCount)
-                .map(group -> sizeOf(group) == 0 ? rowCount : rows[starts[group]])
-                .toArray();
+        int[] firstRows = startsOf(groups, groupCount);
+        int[] order = inOrder(groups, firstRows);
+        this.isUnique = order.length == groupCount + 1;
+        this.starts = isUnique ? new int[0] : firstRows;
+        this.columns = side.columns().stream()
+                .map(column -> column.take(order, order.length).toBlockColumn())
+                .toList();
     }
 
-    private static int[] oneGroup(int rowCount) {
+    private static int[] filled(int rowCount, int group) {
         int[] groups = Heap.ints(rowCount);
-        Arrays.fill(groups, 1);
+        Arrays.fill(groups, group);
         return groups;
     }
 
@@ -86,19 +80,29 @@ final class SideIndex implements DerivedCache.Entry {
         return starts;
     }
 
-    int sizeOf(int group) {
-        return starts[group + 1] - starts[group];
+    /** The rows that can match, group by group, after the -1 that {@link Column#take} makes NULLs of. */
+    private static int[] inOrder(int[] groups, int[] starts) {
+        int[] rows = Heap.ints(starts[starts.length - 1]);
+        int[] next = starts.clone();
+        rows[UNMATCHED] = -1;
+        for (int row = 0; row < groups.length; row++) {
+            if (groups[row] != UNMATCHED) {
+                rows[next[groups[row]]++] = row;
+            }
+        }
+        return rows;
     }
 
-    /** The row of NULLs. */
-    int unmatched() {
-        return rows[0];
+    /** Of a side that is not unique. */
+    int startOf(int group) {
+        return starts[group];
     }
 
-    /** The group of each selected row, given its keys. It may be one without rows. */
+    /** The group of each selected row, given its keys. */
     int[] groupsOf(List<BlockColumn> values, Selection selection, DerivedCache cache) {
-        int[] groups =
-                keys.isEmpty() ? oneGroup(selection.count) : keys.getFirst().idsOf(values.getFirst(), selection, cache);
+        int[] groups = keys.isEmpty()
+                ? filled(selection.count, Math.min(1, columns.getFirst().rowCount() - 1))
+                : keys.getFirst().idsOf(values.getFirst(), selection, cache);
         for (int key = 1; key < keys.size(); key++) {
             int[] ids = keys.get(key).idsOf(values.get(key), selection, cache);
             LongIds pair = pairs.get(key - 1);
@@ -111,7 +115,7 @@ final class SideIndex implements DerivedCache.Entry {
 
     @Override
     public long sizeBytes() {
-        return (long) Integer.BYTES * (starts.length + rows.length + firstRows.length)
+        return (long) Integer.BYTES * starts.length
                 + keys.stream().mapToLong(SideKey::sizeBytes).sum()
                 + pairs.stream().mapToLong(LongIds::sizeBytes).sum()
                 + columns.stream()

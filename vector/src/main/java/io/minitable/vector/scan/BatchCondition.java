@@ -1,6 +1,8 @@
 package io.minitable.vector.scan;
 
+import io.minitable.types.SqlType;
 import io.minitable.vector.simd.Ranges;
+import io.minitable.sql.compute.LogicBodies;
 import java.util.Arrays;
 
 /** A condition that looks at vectors, and so at one batch after another. */
@@ -44,16 +46,16 @@ abstract class BatchCondition implements Condition {
     static final class Comparison extends BatchCondition {
         private final Expression left;
         private final Expression right;
-        private final boolean floats;
+        private final SqlType type;
 
         private final boolean keepsLess;
         private final boolean keepsEqual;
         private final boolean keepsGreater;
 
-        Comparison(String operator, Expression left, Expression right, boolean floats) {
+        Comparison(String operator, Expression left, Expression right, SqlType type) {
             this.left = left;
             this.right = right;
-            this.floats = floats;
+            this.type = type;
             this.keepsLess = operator.contains("<");
             this.keepsEqual = operator.contains("=");
             this.keepsGreater = operator.contains(">");
@@ -61,13 +63,27 @@ abstract class BatchCondition implements Condition {
 
         @Override
         void test(Selection batch, long[] mask) {
-            Vector one = floats ? left.evaluate(batch).toOrder() : left.evaluate(batch);
-            Vector other = floats ? right.evaluate(batch).toOrder() : right.evaluate(batch);
+            Vector one = left.evaluate(batch);
+            Vector other = right.evaluate(batch);
+            if (type.isFloatingNumeric()) {
+                toSigns(one.unbounded(), other.unbounded());
+            } else if (Domain.of(type) == Domain.FLOAT) {
+                one.toOrder();
+                other.toOrder();
+            }
             for (int word = 0; word * Long.SIZE < one.count; word++) {
                 int from = word * Long.SIZE;
                 long unlikeEqual = (keepsLess == keepsEqual ? 0 : Ranges.less(one.values, other.values, from))
                         | (keepsGreater == keepsEqual ? 0 : Ranges.less(other.values, one.values, from));
                 mask[word] = (keepsEqual ? ~unlikeEqual : unlikeEqual) & ~(one.nulls[word] | other.nulls[word]);
+            }
+        }
+
+        /** Replaces each pair of floating numerics by their order and 0. */
+        private static void toSigns(Vector one, Vector other) {
+            for (int i = 0; i < one.count; i++) {
+                one.values[i] = LogicBodies.compareSettled(Double.longBitsToDouble(one.values[i]), Double.longBitsToDouble(other.values[i]));
+                other.values[i] = 0;
             }
         }
     }

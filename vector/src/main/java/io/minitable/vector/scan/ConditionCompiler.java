@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.core.Cells;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.FinalFunction;
@@ -206,7 +207,7 @@ final class ConditionCompiler {
         Scalar left = operands.getFirst();
         Scalar right = operands.getLast();
         if (call.name().equals("in")
-                || !Restriction.areComparable(operands)
+                || !(Restriction.areComparable(operands) || areFloatingNumericsOfSeveralColumns(call))
                 || !compiler.isNumber(left)
                 || !compiler.isNumber(right)
                 || left.type().scale() != right.type().scale()) {
@@ -216,7 +217,13 @@ final class ConditionCompiler {
                 truth ? call.name() : Comparisons.opposite(call.name()),
                 compiler.number(left),
                 compiler.number(right),
-                Domain.of(left) == Domain.FLOAT);
+                left.type());
+    }
+
+    /** A comparison that depends on one column alone is looked up for each of that column's values instead. */
+    private static boolean areFloatingNumericsOfSeveralColumns(Call comparison) {
+        return comparison.arguments().stream().allMatch(operand -> operand.type().isFloatingNumeric() && !(operand instanceof Constant))
+                && Trees.variables(comparison).size() > 1;
     }
 
     private @Nullable Condition strings(Call call, boolean truth) {
