@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import io.minitable.sql.tree.Variables;
 import com.google.common.collect.Streams;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
@@ -12,6 +13,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +21,18 @@ import java.util.stream.Stream;
  *
  * <pre>
  * Aggregation[k; avg(x)](a ∪ b)  →  Project[k, s / n](Aggregation[k; s, n](Aggregation[k; sum(x), count(x)](a) ∪ the same of b))
- * </pre>
+  * </pre>
+ *
+ * @param serversCompute whether servers can compute some operands over a branch
  */
-record AggregateEachBranch(Reads reads) {
+record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scalar>> serversCompute) {
+    /** For branches without joins. */
+    AggregateEachBranch(Reads reads) {
+        this(reads.variables(), (branch, operands) -> Pipeline.withSteps(branch)
+                .filter(rows -> !reads.hasFewRows(rows) && rows.canInline(operands))
+                .isPresent());
+    }
+
     Relation apply(Relation operator) {
         if (!(operator instanceof Aggregation groups)
                 || !groups.aggregates().stream()
@@ -35,12 +46,10 @@ record AggregateEachBranch(Reads reads) {
                 .toList();
         if (branches.size() < 2
                 || !branches.stream()
-                        .allMatch(branch -> Pipeline.withSteps(branch)
-                                .filter(rows -> !reads.hasFewRows(rows) && rows.canInline(operands))
-                                .isPresent())) {
+                        .allMatch(branch -> serversCompute.test(branch, operands))) {
             return operator;
         }
-        var split = new SplitAggregates(reads.variables(), groups.keys());
+        var split = new SplitAggregates(variables, groups.keys());
         List<Binding> results = groups.aggregates().stream()
                 .map(each -> new Binding(each.variable(), split.merged((Aggregate) each.value())))
                 .toList();
@@ -59,7 +68,7 @@ record AggregateEachBranch(Reads reads) {
 
     private List<Binding> renamed(List<Binding> bindings) {
         return bindings.stream()
-                .map(each -> reads.variables().bind(each.variable().name(), each.value()))
+                .map(each -> variables.bind(each.variable().name(), each.value()))
                 .toList();
     }
 
@@ -78,6 +87,10 @@ record AggregateEachBranch(Reads reads) {
             case Project _, Filter _ ->
                 branchesOf(rows.inputs().getFirst()).stream()
                         .map(branch -> rows.map(_ -> branch, scalar -> scalar))
+                        .toList();
+            case Relation.Join join when !join.kind().keepsRight() && RowChain.isRepeatable(join.right()) ->
+                branchesOf(join.left()).stream()
+                        .<Relation>map(branch -> new Relation.Join(join.kind(), branch, join.right(), join.condition()))
                         .toList();
             default -> List.of(rows);
         };

@@ -55,6 +55,7 @@ public final class BroadcastJoins {
     private final KeepDimensions keeper;
     private final TimeGrids grids;
     private final JoinBySteps steps;
+    private final AggregateMatches matches;
     private final boolean sendsGroups;
 
     private BroadcastJoins(
@@ -65,6 +66,7 @@ public final class BroadcastJoins {
             boolean sendsGroups) {
         this.grids = new TimeGrids(query);
         this.steps = new JoinBySteps(this::isSampled, grids, variables);
+        this.matches = new AggregateMatches(this::isSampled, grids, variables);
         this.sendsGroups = sendsGroups;
         this.dimensions = dimensions;
         this.variables = variables;
@@ -95,10 +97,17 @@ public final class BroadcastJoins {
                 || (operator instanceof Relation.Windowing && AggregateBeforeJoin.listedSamples(operator, this::isSampled) > 0);
     }
 
-    private JoinedPlan joined(Relation query, List<Variant> variants) {
+    private JoinedPlan joined(Relation written, List<Variant> variants) {
+        var sameRows = new JoinSameRow(origins);
+        Relation query = Trees.rewrite(
+                written, operator -> operator instanceof Join join && isOfSamples(join) ? sameRows.apply(join).orElse(join) : operator);
         Plan plan = Plan.of(rewrite(query, variants), variables, origins);
         boolean leavesJoinAtGateway = Trees.contains(plan.finalQuery(), SideDrafts::isLeaf);
         return keeper.apply(leavesJoinAtGateway ? new JoinedPlan(Plan.of(query, variables, origins)) : withSides(plan));
+    }
+
+    private boolean isOfSamples(Join join) {
+        return AggregateBeforeJoin.listedSamples(join, this::isSampled) == 2;
     }
 
     private boolean isSampled(Scan scan) {
@@ -108,13 +117,14 @@ public final class BroadcastJoins {
     }
 
     private Relation rewrite(Relation written, List<Variant> above) {
-        Relation relation = sendsGroups ? steps.inSubqueries(written) : written;
+        Relation relation = sendsGroups ? matches.inSubqueries(written) : written;
         List<Variant> variants = Stream.concat(above.stream(), Probe.variantsAt(relation).stream())
                 .distinct()
                 .toList();
         Optional<Relation> pushed = switch (relation) {
             case Aggregation groups -> besideOwnGroups(groups, variants)
-                            .or(() -> bySteps(groups, variants))
+                            .or(() -> ofEachBranch(groups, variants))
+.or(() -> ofMatches(groups, variants))
                             .or(() -> aggregated(groups, groups, variants));
             case Limit limit
             when limit.input() instanceof Sort sort -> overPipeline(sort, variants)
@@ -134,11 +144,26 @@ public final class BroadcastJoins {
                         : Optional.of(rewrite(forms.forGateway(), variants)));
     }
 
-    private Optional<Relation> bySteps(Aggregation groups, List<Variant> variants) {
+    private Optional<Relation> ofEachBranch(Aggregation groups, List<Variant> variants) {
+        var branches = new AggregateEachBranch(
+                variables,
+                (branch, _) -> AggregateBeforeJoin.listedSamples(branch, this::isSampled) == 1
+                        && !Trees.containsScalar(branch, Probe::isMarker)
+                        && !Trees.containsScalar(groups, Scalars::isVolatile));
         return Optional.of(groups)
-                .filter(_ -> sendsGroups)
-                .flatMap(steps::apply)
-                .flatMap(stepped -> stepped instanceof Aggregation ? overPipeline(stepped, variants) : Optional.of(rewrite(stepped, variants)));
+                .filter(_ -> Trees.contains(groups, this::mayJoin))
+                .map(branches::apply)
+                .filter(Project.class::isInstance)
+                .map(merged -> rewrite(merged, variants));
+    }
+
+    /** These joins may need sides of sampled groups, so they are given up with those. */
+    private Optional<Relation> ofMatches(Aggregation groups, List<Variant> variants) {
+        return !sendsGroups
+                ? Optional.empty()
+                : matches.ofOuterJoin(groups)
+                        .map(split -> rewrite(split, variants))
+                        .or(() -> steps.apply(groups).flatMap(stepped -> overPipeline(stepped, variants)));
     }
 
     /**
@@ -165,12 +190,11 @@ public final class BroadcastJoins {
                 .map(grouped -> Trees.mapChildren(grouped.relation(), child -> rewrite(child, variants))));
     }
 
-    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. Under a distinct count, though, that would leave a group for each value. */
+    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. Under a distinct count or a percentile, though, that would leave a group for each value. */
     private boolean joinsSeries(Aggregation groups) {
         return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar))
                 && Trees.scans(groups).size() == 1
-                && groups.aggregates().stream()
-                        .noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()));
+                && groups.aggregates().stream().noneMatch(each -> Summaries.covers((Scalar.Aggregate) each.value()));
     }
 
     /** Of two samples that are joined, one by site is grouped first. A join of hosts' pages to each other would otherwise make every pair. */

@@ -81,10 +81,11 @@ final class JoinOwnGroups {
     /** Empty if there would be a group for nearly every row. */
     private static Optional<Set<Scalar>> keysOf(RowChain chain, Relation operator) {
         Set<Scalar> keys = new LinkedHashSet<>();
-        var collector = new Substitution(part -> Optional.of(part).filter(chain::isOfRow).map(key -> {
+        var collector = new Substitution(part -> Optional.of(part).filter(chain::isOfRow).filter(key -> key instanceof Variable || GroupKeys.canIdentify(key.type())).map(key -> {
             keys.add(key);
             return key;
         }));
+        chain.steps().stream().filter(Join.class::isInstance).forEach(join -> collector.apply(((Join) join).right()));
         List<Scalar> scalars = Stream.concat(
                         chain.steps().stream().flatMap(step -> step.scalars().stream()),
                         operator.scalars().stream().map(chain::inline))
@@ -100,7 +101,7 @@ final class JoinOwnGroups {
                     top.keys().forEach(key -> collector.apply(chain.inline(key.value())));
                 }
             }
-            Scalar _ = Trees.replace(scalar, part -> RowChain.aggregatesForEachRow(part) ? collector.apply(part) : part);
+            Scalar _ = Trees.replace(scalar, part -> RowChain.readsOtherRows(part) ? collector.apply(part) : part);
         }
         Optional<Pipeline> pipeline = Pipeline.of(chain.rows());
         return Optional.of(keys).filter(_ -> keys.stream().noneMatch(key -> !GroupKeys.canIdentify(key.type())
@@ -108,7 +109,7 @@ final class JoinOwnGroups {
                 || pipeline.filter(rows -> rows.isUnique(key)).isPresent()));
     }
 
-    /** Every step up to the last window or probe must be repeated on the groups, since it decides which rows those see. */
+    /** Every step up to the last window, join or probe must be repeated on the groups, since it decides which rows those see. */
     private boolean repeatSteps() {
         int last = Iterables.indexOf(chain.steps().reversed(), JoinOwnGroups::needsAllRows);
         int repeated = last < 0 ? 0 : chain.steps().size() - last;
@@ -116,6 +117,10 @@ final class JoinOwnGroups {
             Relation step = chain.steps().get(i);
             if (step instanceof Windowing windowing) {
                 if (!repeat(windowing)) {
+                    return false;
+                }
+            } else if (step instanceof Join join) {
+                if (!groups.join(join.kind(), Substitution.of(values).apply(join.right()))) {
                     return false;
                 }
             } else if (i >= repeated) {
@@ -128,7 +133,7 @@ final class JoinOwnGroups {
     }
 
     private static boolean needsAllRows(Relation step) {
-        return step instanceof Windowing || Trees.hasScalar(step, Probe::isMarker);
+        return !(step instanceof Filter) || Trees.hasScalar(step, Probe::isMarker);
     }
 
     /** Tiles cut the groups, so they come last. */
@@ -159,7 +164,7 @@ final class JoinOwnGroups {
         var computed = new Aggregates(variables);
         Set<Variable> ofGroups = Set.copyOf(filtered.columns());
         Predicate<Scalar> isShared = part -> !(part instanceof Aggregate)
-                && (Scalars.contains(part, ofGroups::contains) || Scalars.contains(part, RowChain::aggregatesForEachRow))
+                && (Scalars.contains(part, ofGroups::contains) || Scalars.contains(part, RowChain::readsOtherRows))
                 && groups.overGroups(part).isPresent();
         var once = new Substitution(part -> Optional.of(part).filter(isShared).flatMap(groups::overGroups).map(computed::add));
         return Optional.of(new Forms(

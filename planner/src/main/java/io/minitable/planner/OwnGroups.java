@@ -58,6 +58,7 @@ final class OwnGroups {
     private Scalar rowCount;
     private boolean isFiltered;
     private boolean isCut;
+    private boolean isJoined;
 
     OwnGroups(Relation rows, Collection<Scalar> keyValues, Variables variables) {
         this.rows = rows;
@@ -121,12 +122,20 @@ final class OwnGroups {
         return repeated.isPresent();
     }
 
+    /** Repeats a lateral join, and says whether that was possible. */
+    boolean join(JoinKind kind, Relation lateral) {
+        Relation repeated = Substitution.of(keys).apply(lateral);
+        operators.add(groups -> new Join(kind, groups, repeated, Constant.TRUE));
+        isJoined = true;
+        return Collections.disjoint(Trees.outerVariables(repeated), rows.columns());
+    }
+
     /** The value of a window, whose partition and order are among the keys, for each of a group's rows. */
     Optional<Scalar> valueOf(Window window) {
         Aggregate function = window.function();
         List<Scalar> partition = window.partition().stream().map(this::keyOf).toList();
         List<SortKey> order = SortKey.mapAll(window.order(), this::keyOf);
-        if (window.frame() != null) {
+        if (window.frame() != null || isJoined) {
             return Optional.empty();
         } else if (function.equals(Aggregates.countRows(null))) {
             return Optional.of(count(partition, order));

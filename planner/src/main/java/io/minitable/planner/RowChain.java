@@ -1,5 +1,10 @@
 package io.minitable.planner;
 
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
+import java.util.function.UnaryOperator;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Relation.Aggregation;
 import java.util.ArrayList;
@@ -26,9 +31,9 @@ import io.minitable.sql.tree.Relation.Scan;
 
 /**
  * The filters and windows between the rows of one sample and an operator, with every projection among them written out. It begins at the
- * first operator that looks at other rows than its own, by a window or by an aggregate in a correlated subquery.
+ * first operator that looks at other rows than its own, by a window or by an aggregate or a first row in a correlated subquery or a lateral join.
  *
- * @param steps from the rows up. Each is a filter or a windowing, whose own input means nothing
+ * @param steps from the rows up. Each is a filter, a windowing or a lateral join without a condition, whose first input means nothing
  * @param outputs the definitions of the columns that the operator reads
  */
 record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outputs) {
@@ -37,7 +42,7 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
     static Optional<RowChain> below(Relation operator, Predicate<Scan> isSampled) {
         List<Relation> chain = new ArrayList<>(List.of(operator));
         Relation rows = operator.inputs().getFirst();
-        while (rows instanceof Filter || rows instanceof Project || rows instanceof Windowing) {
+        while (rows instanceof Filter || rows instanceof Project || rows instanceof Windowing || isLateralLookup(rows)) {
             chain.add(rows);
             rows = rows.inputs().getFirst();
         }
@@ -55,7 +60,11 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
         Map<Variable, Scalar> definitions = new HashMap<>();
         Substitution inlining = Substitution.of(definitions);
         for (Relation step : chain.subList(1, chain.size()).reversed()) {
-            Relation inlined = step.map(input -> input, scalar -> Variant.withoutSuspects(inlining.apply(scalar)));
+            UnaryOperator<Scalar> inliner = scalar -> Variant.withoutSuspects(inlining.apply(scalar));
+            if (step instanceof Join join) {
+                steps.add(new Join(join.kind(), join.left(), inlining.apply(join.right()), Constant.TRUE));
+            }
+            Relation inlined = (step instanceof Join join ? new Filter(join, join.condition()) : step).map(input -> input, inliner);
             if (inlined.scalars().stream().anyMatch(scalar -> Trees.size(scalar) > MAX_EXPRESSION_SIZE)) {
                 return Optional.empty();
             } else if (inlined instanceof Project project) {
@@ -74,15 +83,24 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
     }
 
     private static boolean looksAtOtherRows(Relation operator) {
-        return operator instanceof Windowing || Trees.hasScalar(operator, RowChain::aggregatesForEachRow);
+        return operator instanceof Windowing || operator instanceof Join || Trees.hasScalar(operator, RowChain::readsOtherRows);
     }
 
-    static boolean aggregatesForEachRow(Scalar part) {
-        return part instanceof Subquery subquery
-                && Trees.contains(
-                        subquery.relation(),
-                        inner -> inner instanceof Aggregation && !Trees.outerVariables(inner).isEmpty())
-                && !Trees.outerVariables(subquery.relation()).isEmpty();
+    private static boolean isLateralLookup(Relation operator) {
+        return operator instanceof Join join
+                && (join.kind() == JoinKind.INNER || (join.kind() == JoinKind.LEFT && join.condition().equals(Constant.TRUE)))
+                && foldsForEachRow(join.right(), true);
+    }
+
+    /** Whether it is a subquery that no plain join can stand for. One that only tests for a row can do without its limit. */
+    static boolean readsOtherRows(Scalar part) {
+        return part instanceof Subquery subquery && foldsForEachRow(subquery.relation(), subquery.kind() == SubqueryKind.SCALAR);
+    }
+
+    private static boolean foldsForEachRow(Relation subquery, boolean needsLimits) {
+        return !Trees.outerVariables(subquery).isEmpty()
+                && !Trees.scans(subquery).isEmpty()
+                && Trees.contains(subquery, inner -> (inner instanceof Aggregation || (needsLimits && inner instanceof Limit)) && !Trees.outerVariables(inner).isEmpty());
     }
 
     /** An expression of the operator above, in the terms of the steps. */
@@ -93,6 +111,6 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
     /** Whether it is computed from one row's own columns, and from some of them. */
     boolean isOfRow(Scalar scalar) {
         Set<Variable> used = Trees.variables(scalar);
-        return !used.isEmpty() && rows.columns().containsAll(used) && Trees.isMovable(scalar) && !(scalar instanceof Aggregate) && !(scalar instanceof Window);
+        return !used.isEmpty() && rows.columns().containsAll(used) && Trees.isMovable(scalar) && !(scalar instanceof Aggregate) && !(scalar instanceof Window) && !Scalars.contains(scalar, part -> part instanceof Call call && call.function().needsGateway());
     }
 }

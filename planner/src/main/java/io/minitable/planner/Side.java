@@ -1,5 +1,11 @@
 package io.minitable.planner;
 
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.function.FinalFunction;
+import com.google.common.collect.Lists;
+import java.util.Optional;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation;
 import io.minitable.estimate.Variant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +31,19 @@ public record Side(String name, JoinedPlan plan, @Nullable OnShards onShards, bo
         OnShards withMaxRows(long rows) {
             return new OnShards(keyCount, variants, isPadded, rows);
         }
+    }
+
+    /** The read of a sample whose rows are the side's as they come, if nothing is computed from them. */
+    public Optional<Read.Partial> plainRead() {
+        return plan.sides().isEmpty()
+                        && variants().isEmpty()
+                        && plan.plan().finalQuery() instanceof Project(Relation.Raw rows, List<Binding> columns)
+                        && plan.plan().reads().getFirst() instanceof Read.Partial read
+                        && read.rate() != null
+                        && read.name().equals(rows.sql())
+                        && Lists.transform(columns, column -> FinalFunction.expanded(column.value())).equals(rows.columns())
+                ? Optional.of(read)
+                : Optional.empty();
     }
 
     public List<Variant> variants() {

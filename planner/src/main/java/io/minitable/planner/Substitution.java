@@ -21,8 +21,10 @@ record Substitution(Function<Scalar, Optional<? extends Scalar>> replacements) {
         return inner instanceof Subquery subquery ? subquery.withRelation(apply(subquery.relation())) : inner;
     }
 
-    /** The arguments of {@code grouping()} are the operator's own keys, and stay. */
+    /** The arguments of {@code grouping()} are the operator's own keys, and stay. The call of an unnest is no value, so only its operands change. */
     Relation apply(Relation relation) {
-        return relation.map(this::apply, scalar -> SplitAggregates.isGrouping(scalar) ? scalar : apply(scalar));
+        return relation.map(
+                this::apply,
+                scalar -> SplitAggregates.isGrouping(scalar) ? scalar : relation instanceof Relation.Unnest ? scalar.map(this::apply) : apply(scalar));
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import java.util.Collections;
 import java.util.concurrent.TimeUnit;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Scalars;
@@ -65,7 +66,12 @@ final class TimeGrids {
         }
     }
 
-    /** If it compares a time with one on a grid, the same comparison of that time's step. */
+    /** The condition, with every comparison in it {@link #coarsened}. */
+    Scalar allCoarsened(Scalar condition) {
+        return Trees.replace(condition, this::coarsened);
+    }
+
+    /** If it compares a time with one on a grid, or a fraction with an integer, the same comparison of that value's step. */
     Scalar coarsened(Scalar scalar) {
         if (!(scalar instanceof Call call) || !Set.of("<", "<=", ">", ">=").contains(call.name())) {
             return scalar;
@@ -73,17 +79,27 @@ final class TimeGrids {
         List<Scalar> operands = new ArrayList<>(call.arguments());
         for (int side = 0; side < 2; side++) {
             Scalar time = operands.get(side);
-            Optional<Grid> grid = gridOf(operands.get(1 - side))
-                    .filter(found -> found.stepMicros > 1
-                            && operands.stream()
-                                    .noneMatch(each -> Trees.variables(each).isEmpty()));
-            if (grid.isPresent() && isTimestamp(time.type()) && gridOf(time).isEmpty()) {
-                boolean startsAtGrid = Set.of(">=", "<").contains(call.name()) == (side == 0);
-                operands.set(side, stepOf(time, grid.get(), startsAtGrid));
+            Scalar bound = operands.get(1 - side);
+            boolean startsAtGrid = Set.of(">=", "<").contains(call.name()) == (side == 0);
+            Optional<Scalar> step = isTimestamp(time.type()) && gridOf(time).isEmpty()
+                    ? gridOf(bound).filter(grid -> grid.stepMicros > 1).map(grid -> stepOf(time, grid, startsAtGrid))
+                    : wholeStepOf(time, bound, startsAtGrid);
+            if (step.isPresent() && operands.stream().noneMatch(each -> Trees.variables(each).isEmpty())) {
+                operands.set(side, step.get());
                 return new Call(call.name(), operands, call.type());
             }
         }
         return scalar;
+    }
+
+    /** Integers are a grid too: {@code x >= n} just where {@code floor(x) >= n}. */
+    private static Optional<Scalar> wholeStepOf(Scalar value, Scalar bound, boolean startsAtGrid) {
+        return value.type().is(PgType.FLOAT8)
+                        && bound instanceof Cast(Scalar whole, var _)
+                        && whole.type().isInteger()
+                        && Collections.disjoint(Trees.variables(value), Trees.variables(bound))
+                ? Optional.of(Scalars.call(startsAtGrid ? "floor" : "ceil", value))
+                : Optional.empty();
     }
 
     /** For {@code >} and {@code <=}, a step starts a microsecond after a time of the grid. */

@@ -1,5 +1,7 @@
 package io.minitable.query.execute;
 
+import io.minitable.duckdb.emit.DuckDbSql;
+import java.util.stream.Stream;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import io.minitable.estimate.Variant;
@@ -28,26 +30,36 @@ import org.jspecify.annotations.Nullable;
  * sample server is sent them once and keeps one index of them.
  */
 record SideRows(Side side, SideRoom room) {
-    /** Rows for the final query stay in their order. */
     Broadcast of(Rows rows) {
+        return of(batchesOf(rows));
+    }
+
+    /** The side is the feed's rows. They are decoded only if DuckDB has given them other types. */
+    Broadcast of(Feed feed) {
+        List<String> cellTypes = Lists.transform(types(), DuckDbSql::type);
+        return of(Stream.generate(feed::next)
+                .takeWhile(Objects::nonNull)
+                .map(chunk -> chunk instanceof Feed.Chunk.Encoded(RowBatch batch) && batch.getTypesList().equals(cellTypes)
+                        ? batch
+                        : Inputs.encoded(new Feed.Chunk.Decoded(types(), chunk.rows())))
+                .iterator());
+    }
+
+    /** Rows for the final query stay in their order. */
+    private Broadcast of(Iterator<RowBatch> rows) {
         List<RowBatch> batches = new ArrayList<>();
         int _ = collect(rows, batches);
         if (side.onShards() == null) {
             return room.keep(Broadcast.of(batches));
         }
-        var packed = new EncodedRows(batches);
-        var sorted = new BatchSeries(packed.types(), Broadcast.BATCH_BYTES);
-        for (int row : packed.sorted()) {
-            packed.copy(row, packed.types().size(), sorted.nextRow());
-        }
-        return room.keep(Broadcast.of(sorted.finish()));
+        return room.keep(Broadcast.of(new EncodedRows(batches).sortedBatches(Broadcast.BATCH_BYTES)));
     }
 
     /** The rows of all the variants, each with the variants that lack it. A row that they share is there once. */
     Broadcast ofVariants(Function<Variant, Rows> variants) {
         List<RowBatch> batches = new ArrayList<>();
         int[] rowCounts = side.variants().stream()
-                .mapToInt(variant -> collect(variants.apply(variant), batches))
+                .mapToInt(variant -> collect(batchesOf(variants.apply(variant)), batches))
                 .toArray();
         return room.keep(Broadcast.of(
                 new VariantRows(Objects.requireNonNull(side.onShards()), new EncodedRows(batches), rowCounts)
@@ -55,14 +67,14 @@ record SideRows(Side side, SideRoom room) {
     }
 
     /** Adds the rows to the batches, and says how many they are. */
-    private int collect(Rows rows, List<RowBatch> batches) {
+    private int collect(Iterator<RowBatch> rows, List<RowBatch> batches) {
         long maxRows =
                 side.onShards() == null ? Integer.MAX_VALUE : side.onShards().maxRows();
         long earlierRows = batches.stream().mapToLong(RowBatch::getRowCount).sum();
         long bytes = batches.stream().mapToLong(RowBatch::getSerializedSize).sum();
         long rowCount = 0;
-        for (Iterator<RowBatch> more = batchesOf(rows); more.hasNext(); ) {
-            RowBatch batch = more.next();
+        while (rows.hasNext()) {
+            RowBatch batch = rows.next();
             batches.add(batch);
             rowCount += batch.getRowCount();
             bytes += batch.getSerializedSize();
@@ -73,8 +85,12 @@ record SideRows(Side side, SideRoom room) {
         return (int) rowCount;
     }
 
+    private List<SqlType> types() {
+        return Lists.transform(side.plan().plan().finalQuery().columns(), Variable::type);
+    }
+
     private Iterator<RowBatch> batchesOf(Rows rows) {
-        List<SqlType> types = Lists.transform(side.plan().plan().finalQuery().columns(), Variable::type);
+        List<SqlType> types = types();
         if (rows instanceof PageRows(Page page, var _) && page.types().equals(types)) {
             return PageBatches.batches(page, Broadcast.BATCH_BYTES);
         }

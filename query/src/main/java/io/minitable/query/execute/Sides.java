@@ -140,6 +140,12 @@ record Sides(
     /** A side is computed whether or not any row needs it, so an error in one of its values is not yet the query's. */
     Broadcast compute(Side side) {
         try {
+            Optional<Read.Partial> plain = side.plainRead();
+            if (plain.isPresent()) {
+                try (Feed feed = fetcher.apply(plain.get())) {
+                    return new SideRows(side, room).of(feed);
+                }
+            }
             return executions.apply(execution -> {
                 try (execution) {
                     feed(execution, side.plan());

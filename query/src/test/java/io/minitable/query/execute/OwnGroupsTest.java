@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Windows over rows, correlated aggregates and distinct counts in rolling windows, which become joins with a sample's own groups. */
+/** Windows over rows, correlated subqueries, outer joins and unions, which the planner turns into joins that shards can make. */
 class OwnGroupsTest extends OnCrawlTables {
     private static final int FEW_ROWS = Crawl.DOCS / 4;
     private static final String DAYS = "generate_series(timestamptz '2025-12-31', '2026-01-06', '1 day') d";
@@ -45,6 +45,22 @@ class OwnGroupsTest extends OnCrawlTables {
             SELECT d::date, count(DISTINCT lang) FILTER (WHERE fetched >= d), count(DISTINCT bytes % 20), sum(cost) FROM @ LEFT JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
             SELECT d, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE ok AND fetched::date BETWEEN d::date - 1 AND d::date) FROM @
             SELECT d, count(DISTINCT bytes % 20) FROM (SELECT DISTINCT date_trunc('day', fetched) d FROM docs #) t JOIN docs # ON fetched > d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
+            SELECT code, count(DISTINCT bytes % 20), percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes / 100), count(*), corr(score, bytes), regr_count(score, bytes), sum(score * length(family)) FROM langs LEFT JOIN docs # ON lang = code AND ok GROUP BY 1
+            SELECT d, ok, count(DISTINCT bytes % 20), count(DISTINCT coalesce(lang, 'none')), sum(cost) FROM docs # RIGHT JOIN @ ON date_trunc('day', fetched) = d GROUP BY 1, 2
+            SELECT d, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes / 100) FROM @ LEFT JOIN docs # ON fetched >= d AND fetched < d + interval '2 days' GROUP BY 1
+            SELECT code, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE lang = code), (SELECT stddev(score) FROM docs # WHERE lang = code) FROM langs
+            SELECT d, n, c FROM @, LATERAL (SELECT count(DISTINCT bytes % 20) n, count(*) c FROM docs # WHERE fetched > d - interval '2 days' AND fetched <= d) t
+            SELECT ok, count(*) FROM docs d # WHERE bytes > (SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes / 100) FROM docs e # WHERE e.lang = d.lang) GROUP BY 1
+            SELECT ok, avg(score - m) FROM docs d #, LATERAL (SELECT avg(score) m FROM docs e # WHERE e.lang = d.lang) t GROUP BY 1
+            SELECT (SELECT family FROM langs WHERE code <= lang ORDER BY code DESC LIMIT 1), count(*) FROM docs # GROUP BY 1
+            SELECT f, sum(cost), count(*) FROM docs # LEFT JOIN LATERAL (SELECT family f FROM langs WHERE code < lang ORDER BY code DESC LIMIT 1) t ON true GROUP BY 1
+            SELECT f, sum(cost) FROM docs # JOIN LATERAL (SELECT code f FROM langs WHERE code < lang ORDER BY code LIMIT 2) t ON f <> 'xx' AND ok GROUP BY 1
+            SELECT (SELECT count(*) FROM langs, unnest(string_to_array(lang, 'e')) p WHERE p < code), count(*) FROM docs # GROUP BY 1
+            SELECT b, count(url), count(*) FILTER (WHERE score <= b) FROM generate_series(-10, 60, 10) b LEFT JOIN docs # ON score >= b AND score < b + 10 GROUP BY 1
+            SELECT k, count(*), avg(score) FROM (SELECT family k, score FROM docs # JOIN langs ON lang = code WHERE ok UNION ALL SELECT 'all', score FROM docs #) u GROUP BY 1
+            SELECT family, count(*), max(lang) FROM (SELECT lang FROM docs # WHERE ok UNION ALL SELECT lang FROM docs # WHERE bytes > 900) u LEFT JOIN langs ON lang = code GROUP BY 1
+            SELECT a.lang, count(*), sum(b) FROM docs a # JOIN (SELECT url, bytes * 2 b FROM docs # WHERE ok) c USING (url) WHERE b > 500 GROUP BY 1
+            SELECT a.lang, count(*), count(one), sum(b) FROM docs a # LEFT JOIN (SELECT url, 1 AS one, 9000 / bytes b FROM docs # WHERE bytes > 0) c ON a.url = c.url AND a.ok GROUP BY 1
             SELECT coalesce(t.lang, 'other'), count(DISTINCT bytes % 20), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes / 100), count(*) FROM docs d # LEFT JOIN (SELECT lang FROM docs # GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 2) t USING (lang) GROUP BY 1
             """.replace("@", DAYS).lines();
     }

@@ -1,9 +1,11 @@
 package io.minitable.types.batch;
 
+import java.util.ArrayList;
 
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.protocol.RowBatch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -119,6 +121,34 @@ public final class EncodedRows {
             order[i] = (int) entries[i];
         }
         return order;
+    }
+
+    /** The rows in that order, as at least one batch. Each ends with the row that fills it. */
+    public List<RowBatch> sortedBatches(int batchBytes) {
+        int[] order = sorted();
+        List<RowBatch> batches = new ArrayList<>();
+        for (int first = 0, end = 0; end < order.length || batches.isEmpty(); first = end) {
+            int size = 0;
+            for (; end < order.length && size < batchBytes; end++) {
+                size += starts[order[end] + 1] - starts[order[end]];
+            }
+            batches.add(RowBatch.newBuilder()
+                    .addAllTypes(types)
+                    .setRowCount(end - first)
+                    .setCells(UnsafeByteOperations.unsafeWrap(copyOf(order, first, end, size)))
+                    .build());
+        }
+        return batches;
+    }
+
+    private byte[] copyOf(int[] rows, int from, int to, int size) {
+        byte[] copy = new byte[size];
+        for (int i = from, at = 0; i < to; i++) {
+            int length = starts[rows[i] + 1] - starts[rows[i]];
+            System.arraycopy(bytes, starts[rows[i]], copy, at, length);
+            at += length;
+        }
+        return copy;
     }
 
     private void divide(Tie tie, long[] entries, Deque<Tie> ties) {

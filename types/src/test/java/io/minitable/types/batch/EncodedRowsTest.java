@@ -1,5 +1,6 @@
 package io.minitable.types.batch;
 
+import io.minitable.protocol.RowBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -33,8 +34,10 @@ class EncodedRowsTest {
         int[] order = encoded.sorted();
         var copies = new BatchSeries(TYPES, 1_000);
         Arrays.stream(order).forEach(row -> encoded.copy(row, TYPES.size(), copies.nextRow()));
-        assertThat(copies.finish().stream().flatMap(batch -> RowBatches.rows(batch).stream()))
+        List<RowBatch> batches = copies.finish();
+        assertThat(batches.stream().flatMap(batch -> RowBatches.rows(batch).stream()))
                 .containsExactlyElementsOf(expected);
+        assertThat(encoded.sortedBatches(1_000)).isEqualTo(batches);
         assertThat(Arrays.stream(order).mapToObj(encoded::values)).containsExactlyElementsOf(expected);
         for (int i = 1; i < rowCount; i++) {
             for (int columns = 0; columns <= TYPES.size(); columns++) {
