@@ -209,6 +209,4 @@ final class AggregateBeforeJoin {
                 ? Optional.empty()
                 : Optional.of(EqualRows.aggregate(partial.map(this::overGroups), weight));
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Variables;
 import com.google.common.collect.Streams;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
@@ -12,6 +11,7 @@ import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -21,16 +21,18 @@ import java.util.stream.Stream;
  *
  * <pre>
  * Aggregation[k; avg(x)](a ∪ b)  →  Project[k, s / n](Aggregation[k; s, n](Aggregation[k; sum(x), count(x)](a) ∪ the same of b))
-  * </pre>
+ * </pre>
  *
  * @param serversCompute whether servers can compute some operands over a branch
  */
 record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scalar>> serversCompute) {
     /** For branches without joins. */
     AggregateEachBranch(Reads reads) {
-        this(reads.variables(), (branch, operands) -> Pipeline.withSteps(branch)
-                .filter(rows -> !reads.hasFewRows(rows) && rows.canInline(operands))
-                .isPresent());
+        this(
+                reads.variables(),
+                (branch, operands) -> Pipeline.withSteps(branch)
+                        .filter(rows -> !reads.hasFewRows(rows) && rows.canInline(operands))
+                        .isPresent());
     }
 
     Relation apply(Relation operator) {
@@ -44,9 +46,7 @@ record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scala
         List<Scalar> operands = groups.scalars().stream()
                 .filter(scalar -> !SplitAggregates.isGrouping(scalar))
                 .toList();
-        if (branches.size() < 2
-                || !branches.stream()
-                        .allMatch(branch -> serversCompute.test(branch, operands))) {
+        if (branches.size() < 2 || !branches.stream().allMatch(branch -> serversCompute.test(branch, operands))) {
             return operator;
         }
         var split = new SplitAggregates(variables, groups.keys());
@@ -88,7 +88,8 @@ record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scala
                 branchesOf(rows.inputs().getFirst()).stream()
                         .map(branch -> rows.map(_ -> branch, scalar -> scalar))
                         .toList();
-            case Relation.Join join when !join.kind().keepsRight() && RowChain.isRepeatable(join.right()) ->
+            case Relation.Join join
+            when !join.kind().keepsRight() && RowChain.isRepeatable(join.right()) ->
                 branchesOf(join.left()).stream()
                         .<Relation>map(branch -> new Relation.Join(join.kind(), branch, join.right(), join.condition()))
                         .toList();

@@ -1,34 +1,34 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.estimate.SampleAggregates;
 import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.tree.Relation.Aggregation;
-import java.util.ArrayList;
-import io.minitable.sql.tree.Binding;
-import java.util.stream.Collectors;
+import io.minitable.sql.rewrite.Nulls;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
+import io.minitable.types.value.PgType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.minitable.sql.rewrite.Numbers;
 import java.util.Optional;
-import io.minitable.types.value.PgType;
-import java.util.function.Predicate;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation;
-import io.minitable.estimate.SampleAggregates;
-import io.minitable.sql.tree.Scalar;
 import java.util.Set;
-import io.minitable.sql.tree.SortKey;
-import java.util.stream.Stream;
-import io.minitable.sql.rewrite.Trees;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Variables;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.rewrite.Nulls;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes what each row of a small table, such as a calendar, asks of its matches in a sample, by an inner join that shards can make.
@@ -53,7 +53,8 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
                 || !groups.scalars().stream().allMatch(Trees::isMovable)
                 || !Trees.isMovable(join.condition())
                 || !Trees.outerVariables(groups).isEmpty()
-                || !groups.keys().stream().allMatch(key -> GroupKeys.canIdentify(key.value().type()))) {
+                || !groups.keys().stream()
+                        .allMatch(key -> GroupKeys.canIdentify(key.value().type()))) {
             return Optional.empty();
         }
         return Matching.of(join.left(), join.right(), isSampled)
@@ -80,7 +81,8 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
         Map<Variable, Scalar> results =
                 Trees.definitions(Binding.mapAll(ofMatches, aggregate -> orOfNoRows(inner.add(aggregate), aggregate)));
         var all = new Aggregation(groups.input(), groups.keys(), List.of(), byJoin.getOrDefault(false, List.of()));
-        var matched = new Aggregation(new Join(JoinKind.INNER, inputs.rows(), inputs.other(), condition), keys, List.of(), inner.bindings());
+        var matched = new Aggregation(
+                new Join(JoinKind.INNER, inputs.rows(), inputs.other(), condition), keys, List.of(), inner.bindings());
         return Optional.of(new Project(
                 new Join(JoinKind.LEFT, all, matched, OwnGroups.matches(partners)),
                 Binding.mapAll(Binding.passThrough(groups.columns()), column -> results.getOrDefault(column, column))));
@@ -88,7 +90,9 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
 
     /** All the aggregates in question pass over a row in which an operand is NULL. */
     private static boolean ignoresPadding(Aggregate aggregate, Relation rows) {
-        return Stream.concat(aggregate.arguments().stream(), aggregate.order().stream().map(SortKey::value))
+        return Stream.concat(
+                        aggregate.arguments().stream(),
+                        aggregate.order().stream().map(SortKey::value))
                 .anyMatch(operand -> Nulls.isNullWith(operand, rows.columns()::contains));
     }
 
@@ -100,7 +104,10 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
     Relation inSubqueries(Relation operator) {
         List<Relation> inputs = operator.inputs();
         UnaryOperator<Relation> lookingUp = subquery -> Trees.rewrite(
-                subquery, inner -> inner instanceof Aggregation total ? lookedUp(total, inputs.getFirst()).orElse(inner) : inner);
+                subquery,
+                inner -> inner instanceof Aggregation total
+                        ? lookedUp(total, inputs.getFirst()).orElse(inner)
+                        : inner);
         if (operator instanceof Join join && !Trees.outerVariables(join.right()).isEmpty()) {
             return new Join(join.kind(), join.left(), lookingUp.apply(join.right()), join.condition());
         }
@@ -112,18 +119,25 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
     private Optional<Relation> lookedUp(Aggregation written, Relation outerRows) {
         Aggregation total = AggregateBeforeJoin.withoutProjections(written);
         Set<Variable> outer = Trees.outerVariables(total);
-        List<Aggregate> aggregates = total.aggregates().stream().map(each -> (Aggregate) each.value()).toList();
+        List<Aggregate> aggregates = total.aggregates().stream()
+                .map(each -> (Aggregate) each.value())
+                .toList();
         if (!total.keys().isEmpty()
                 || !total.groupingSets().isEmpty()
                 || !(total.input() instanceof Filter(Relation rows, Scalar condition))
                 || !Stream.concat(aggregates.stream(), Stream.of(condition)).allMatch(Trees::isMovable)
                 || outer.isEmpty()
                 || !outerRows.columns().containsAll(outer)
-                || !outer.stream().allMatch(column -> GroupKeys.canIdentify(column.type()) && !column.type().is(PgType.FLOAT8) && !column.type().is(PgType.FLOAT4))
+                || !outer.stream()
+                        .allMatch(column -> GroupKeys.canIdentify(column.type())
+                                && !column.type().is(PgType.FLOAT8)
+                                && !column.type().is(PgType.FLOAT4))
                 || Matching.of(rows, outerRows, isSampled)
                         .filter(inputs -> inputs.rows().equals(rows)
                                 && aggregates.stream().anyMatch(inputs::needsJoinedRows)
-                                && aggregates.stream().allMatch(each -> SplitAggregates.isPlain(each) || inputs.needsJoinedRows(each)))
+                                && aggregates.stream()
+                                        .allMatch(
+                                                each -> SplitAggregates.isPlain(each) || inputs.needsJoinedRows(each)))
                         .isEmpty()) {
             return Optional.empty();
         }
@@ -135,7 +149,9 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
         List<Binding> results = Binding.mapAll(
                 total.aggregates(),
                 aggregate -> orOfNoRows(
-                        found.add(Aggregates.call("any_value", null, aggregate.type(), inner.add(inside.apply(aggregate)))), aggregate));
+                        found.add(Aggregates.call(
+                                "any_value", null, aggregate.type(), inner.add(inside.apply(aggregate)))),
+                        aggregate));
         var asking = new Aggregation(outerRows, OwnGroups.bindings(copies), List.of(), List.of());
         var matched = new Aggregation(
                 new Join(JoinKind.INNER, rows, asking, inside.apply(grids.allCoarsened(condition))),

@@ -94,13 +94,17 @@ public final class BroadcastJoins {
     private boolean mayJoin(Relation operator) {
         return operator instanceof Join
                 || Trees.hasScalar(operator, Scalar.Subquery.class::isInstance)
-                || (operator instanceof Relation.Windowing && AggregateBeforeJoin.listedSamples(operator, this::isSampled) > 0);
+                || (operator instanceof Relation.Windowing
+                        && AggregateBeforeJoin.listedSamples(operator, this::isSampled) > 0);
     }
 
     private JoinedPlan joined(Relation written, List<Variant> variants) {
         var sameRows = new JoinSameRow(origins);
         Relation query = Trees.rewrite(
-                written, operator -> operator instanceof Join join && isOfSamples(join) ? sameRows.apply(join).orElse(join) : operator);
+                written,
+                operator -> operator instanceof Join join && isOfSamples(join)
+                        ? sameRows.apply(join).orElse(join)
+                        : operator);
         Plan plan = Plan.of(rewrite(query, variants), variables, origins);
         boolean leavesJoinAtGateway = Trees.contains(plan.finalQuery(), SideDrafts::isLeaf);
         return keeper.apply(leavesJoinAtGateway ? new JoinedPlan(Plan.of(query, variables, origins)) : withSides(plan));
@@ -122,14 +126,17 @@ public final class BroadcastJoins {
                 .distinct()
                 .toList();
         Optional<Relation> pushed = switch (relation) {
-            case Aggregation groups -> besideOwnGroups(groups, variants)
-                            .or(() -> ofEachBranch(groups, variants))
-.or(() -> ofMatches(groups, variants))
-                            .or(() -> aggregated(groups, groups, variants));
+            case Aggregation groups ->
+                besideOwnGroups(groups, variants)
+                        .or(() -> ofEachBranch(groups, variants))
+                        .or(() -> ofMatches(groups, variants))
+                        .or(() -> aggregated(groups, groups, variants));
             case Limit limit
-            when limit.input() instanceof Sort sort -> overPipeline(sort, variants)
-                                .or(() -> JoinOwnGroups.apply(sort, this::isSampled, variables).flatMap(forms -> overPipeline(forms.forShards(), variants)))
-                                .<Relation>map(sorted -> new Project(
+            when limit.input() instanceof Sort sort ->
+                overPipeline(sort, variants)
+                        .or(() -> JoinOwnGroups.apply(sort, this::isSampled, variables)
+                                .flatMap(forms -> overPipeline(forms.forShards(), variants)))
+                        .<Relation>map(sorted -> new Project(
                                 new Limit(sorted, limit.count(), limit.offset()), Binding.passThrough(limit.columns())))
                         .or(() -> FirstRowsOfEachKey.apply(limit, sort, this::isSampled, variables));
             default -> Optional.empty();

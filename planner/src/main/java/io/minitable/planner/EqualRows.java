@@ -1,12 +1,13 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.types.SqlType;
+
 /** Computes a count, a sum or an extreme of rows that are all equal, from one of them and their number. */
 final class EqualRows {
     private EqualRows() {}
@@ -29,7 +30,10 @@ final class EqualRows {
         } else if (!Numbers.isExact(number.type())) {
             return Reals.times(number, count);
         }
-        SqlType wide = SqlType.numeric(SqlType.MAX_DIGITS, number.type().isInteger() ? 0 : number.type().scale());
-        return PlanFunction.EXACT_PRODUCT.call(wide, Numbers.stored(number, wide), Numbers.stored(count, SqlType.numeric(18, 0)));
+        SqlType wide = SqlType.numeric(
+                SqlType.MAX_DIGITS,
+                number.type().isInteger() ? 0 : number.type().scale());
+        return PlanFunction.EXACT_PRODUCT.call(
+                wide, Numbers.stored(number, wide), Numbers.stored(count, SqlType.numeric(18, 0)));
     }
 }

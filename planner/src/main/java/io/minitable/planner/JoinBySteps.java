@@ -1,28 +1,27 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Relation.Aggregation;
-import java.util.ArrayList;
+import io.minitable.estimate.Probe;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import io.minitable.types.value.PgType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.minitable.types.value.PgType;
 import java.util.function.Predicate;
-import io.minitable.estimate.Probe;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
 import java.util.stream.Stream;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Variables;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.rewrite.Nulls;
 
 /**
  * Lets shards compute distinct counts and percentiles in windows of time that overlap, such as each day's users of the last week. Those of
@@ -35,7 +34,7 @@ import io.minitable.sql.rewrite.Nulls;
  * </pre>
  */
 record JoinBySteps(Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
-    /** Empty unless some condition is a range, and all use only steps and labels of the rows. */
+    /** Empty if the join has an equality to be looked up by, or uses more of the rows than steps and labels. */
     Optional<Relation> apply(Aggregation written) {
         Aggregation groups = AggregateBeforeJoin.withoutProjections(written);
         Relation input = groups.input();
@@ -61,17 +60,23 @@ record JoinBySteps(Predicate<Scan> isSampled, TimeGrids grids, Variables variabl
         var bySteps = new Substitution(part -> Optional.of(part)
                 .filter(inputs::isOfRows)
                 .map(_ -> steps.computeIfAbsent(part, _ -> variables.create("step", part.type()))));
-        Relation rows = Conditions.filter(inputs.rows(), conditions.stream().filter(inputs::isOfRows).toList());
-        List<Scalar> shared = conditions.stream().filter(test -> !inputs.isOfRows(test)).toList();
+        Relation rows = Conditions.filter(
+                inputs.rows(), conditions.stream().filter(inputs::isOfRows).toList());
+        List<Scalar> shared =
+                conditions.stream().filter(test -> !inputs.isOfRows(test)).toList();
         Scalar onSteps = Scalars.and(shared.stream().map(bySteps::apply).toList());
-        if (JoinKeys.of(shared, inputs.other()).rest().isEmpty()
+        if (!JoinKeys.of(shared, inputs.other()).keys().isEmpty()
                 || steps.keySet().stream().noneMatch(JoinBySteps::isTime)
-                || steps.keySet().stream().anyMatch(step -> EarlyGroups.isMeasurement(step) || !GroupKeys.canIdentify(step.type()))) {
+                || steps.keySet().stream()
+                        .anyMatch(step -> EarlyGroups.isMeasurement(step) || !GroupKeys.canIdentify(step.type()))) {
             return Optional.empty();
         }
         var present = new Aggregation(rows, OwnGroups.bindings(steps), List.of(), List.of());
         return Optional.of(new Join(
-                JoinKind.INNER, rows, new Join(JoinKind.INNER, inputs.other(), present, onSteps), OwnGroups.matches(steps)));
+                JoinKind.INNER,
+                rows,
+                new Join(JoinKind.INNER, inputs.other(), present, onSteps),
+                OwnGroups.matches(steps)));
     }
 
     private static boolean isTime(Scalar step) {

@@ -1,38 +1,38 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.tree.Relation.Aggregation;
-import java.util.ArrayList;
-import io.minitable.sql.tree.Binding;
-import java.util.Comparator;
-import io.minitable.sql.rewrite.Conditions;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
+import io.minitable.estimate.Probe;
+import io.minitable.sql.digits.Recipe;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import io.minitable.estimate.Probe;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.digits.Recipe;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import io.minitable.sql.rewrite.Trees;
 import java.util.function.UnaryOperator;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Variables;
-import io.minitable.sql.tree.Relation.Windowing;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.tree.Relation.Scan;
+import java.util.stream.Stream;
 
 /**
  * Turns what a sample's row learns from other rows, by a window or a correlated aggregate, into a join with the sample's
@@ -81,10 +81,13 @@ final class JoinOwnGroups {
     /** Empty if there would be a group for nearly every row. */
     private static Optional<Set<Scalar>> keysOf(RowChain chain, Relation operator) {
         Set<Scalar> keys = new LinkedHashSet<>();
-        var collector = new Substitution(part -> Optional.of(part).filter(chain::isOfRow).filter(key -> key instanceof Variable || GroupKeys.canIdentify(key.type())).map(key -> {
-            keys.add(key);
-            return key;
-        }));
+        var collector = new Substitution(part -> Optional.of(part)
+                .filter(chain::isOfRow)
+                .filter(key -> key instanceof Variable || GroupKeys.canIdentify(key.type()))
+                .map(key -> {
+                    keys.add(key);
+                    return key;
+                }));
         chain.steps().stream().filter(Join.class::isInstance).forEach(join -> collector.apply(((Join) join).right()));
         List<Scalar> scalars = Stream.concat(
                         chain.steps().stream().flatMap(step -> step.scalars().stream()),
@@ -98,15 +101,24 @@ final class JoinOwnGroups {
                 window.partition().forEach(collector::apply);
                 window.order().forEach(key -> collector.apply(key.value()));
                 if (window.function().name().equals("ntile") && operator instanceof Aggregation top) {
-                    top.keys().forEach(key -> collector.apply(chain.inline(key.value())));
+                    // A key must not be computed for a row that a filter drops, since it may fail there.
+                    boolean dropsRows =
+                            chain.steps().stream().anyMatch(step -> step instanceof Filter && !needsAllRows(step));
+                    top.keys().stream()
+                            .map(key -> chain.inline(key.value()))
+                            .filter(key -> !dropsRows || key instanceof Variable)
+                            .forEach(collector::apply);
                 }
             }
             Scalar _ = Trees.replace(scalar, part -> RowChain.readsOtherRows(part) ? collector.apply(part) : part);
         }
         Optional<Pipeline> pipeline = Pipeline.of(chain.rows());
-        return Optional.of(keys).filter(_ -> keys.stream().noneMatch(key -> !GroupKeys.canIdentify(key.type())
-                || (EarlyGroups.isMeasurement(key) && !key.type().isFixedNumeric())
-                || pipeline.filter(rows -> rows.isUnique(key)).isPresent()));
+        return Optional.of(keys)
+                .filter(_ -> keys.stream()
+                        .noneMatch(key -> !GroupKeys.canIdentify(key.type())
+                                || (EarlyGroups.isMeasurement(key)
+                                        && !key.type().isFixedNumeric())
+                                || pipeline.filter(rows -> rows.isUnique(key)).isPresent()));
     }
 
     /** Every step up to the last window, join or probe must be repeated on the groups, since it decides which rows those see. */
@@ -139,7 +151,8 @@ final class JoinOwnGroups {
     /** Tiles cut the groups, so they come last. */
     private boolean repeat(Windowing windowing) {
         List<Binding> windows = new ArrayList<>(windowing.windows());
-        windows.sort(Comparator.comparing(each -> Aggregates.functionOf(each.value()).name().equals("ntile")));
+        windows.sort(Comparator.comparing(
+                each -> Aggregates.functionOf(each.value()).name().equals("ntile")));
         for (Binding window : windows) {
             groups.valueOf((Window) window.value()).ifPresent(value -> values.put(window.variable(), value));
         }
@@ -166,7 +179,8 @@ final class JoinOwnGroups {
         Predicate<Scalar> isShared = part -> !(part instanceof Aggregate)
                 && (Scalars.contains(part, ofGroups::contains) || Scalars.contains(part, RowChain::readsOtherRows))
                 && groups.overGroups(part).isPresent();
-        var once = new Substitution(part -> Optional.of(part).filter(isShared).flatMap(groups::overGroups).map(computed::add));
+        var once = new Substitution(part ->
+                Optional.of(part).filter(isShared).flatMap(groups::overGroups).map(computed::add));
         return Optional.of(new Forms(
                 forGateway,
                 over(
@@ -175,16 +189,22 @@ final class JoinOwnGroups {
                         scalar -> once.apply(Trees.replace(scalar, part -> Recipe.simplified(part, isShared))),
                         () -> new Project(
                                 filtered,
-                                Stream.concat(Binding.passThrough(groups.keyColumns()).stream(), computed.bindings().stream())
+                                Stream.concat(
+                                                Binding.passThrough(groups.keyColumns()).stream(),
+                                                computed.bindings().stream())
                                         .toList()))));
     }
 
     /** The operator over the join. The right input is asked for once every expression has been mapped. */
-    private Relation over(Relation operator, List<Scalar> tests, UnaryOperator<Scalar> mapper, Supplier<Relation> right) {
-        UnaryOperator<Scalar> joined = scalar -> SplitAggregates.isGrouping(scalar) ? scalar : mapper.apply(withValues(chain.inline(scalar)));
+    private Relation over(
+            Relation operator, List<Scalar> tests, UnaryOperator<Scalar> mapper, Supplier<Relation> right) {
+        UnaryOperator<Scalar> joined =
+                scalar -> SplitAggregates.isGrouping(scalar) ? scalar : mapper.apply(withValues(chain.inline(scalar)));
         List<Scalar> mappedTests = tests.stream().map(mapper).toList();
         // A sort passes its columns on, so they are defined below it.
-        Relation mapped = (operator instanceof Relation.Sort ? new Project(operator, Binding.passThrough(operator.columns())) : operator)
+        Relation mapped = (operator instanceof Relation.Sort
+                        ? new Project(operator, Binding.passThrough(operator.columns()))
+                        : operator)
                 .map(input -> input, joined);
         // The groups have the same rows below them, and the projection tells the two uses apart.
         var left = new Project(chain.rows(), Binding.passThrough(chain.rows().columns()));
@@ -197,7 +217,9 @@ final class JoinOwnGroups {
     private Optional<Relation> overGroupsAlone(Aggregation written) {
         UnaryOperator<Scalar> resolved = scalar -> withValues(chain.inline(scalar));
         Aggregation top = written.map(input -> input, resolved);
-        if (!Stream.concat(top.scalars().stream().filter(each -> !SplitAggregates.isGrouping(each)), conditions.stream())
+        if (!Stream.concat(
+                                top.scalars().stream().filter(each -> !SplitAggregates.isGrouping(each)),
+                                conditions.stream())
                         .allMatch(scalar -> groups.overGroups(scalar).isPresent())
                 || !top.aggregates().stream().allMatch(each -> SplitAggregates.isPlain((Aggregate) each.value()))) {
             return Optional.empty();
@@ -205,10 +227,12 @@ final class JoinOwnGroups {
         conditions.forEach(groups::filter);
         var split = new SplitAggregates(variables, top.keys());
         List<Binding> results = Binding.mapAll(top.aggregates(), aggregate -> split.merged((Aggregate) aggregate));
-        List<Binding> parts = new ArrayList<>(Binding.mapAll(top.keys(), key -> groups.overGroups(key).orElseThrow()));
+        List<Binding> parts = new ArrayList<>(
+                Binding.mapAll(top.keys(), key -> groups.overGroups(key).orElseThrow()));
         parts.addAll(Binding.mapAll(
                 split.partials(),
-                partial -> EqualRows.aggregate((Aggregate) groups.overGroups(partial).orElseThrow(), groups.rowCount())));
+                partial -> EqualRows.aggregate(
+                        (Aggregate) groups.overGroups(partial).orElseThrow(), groups.rowCount())));
         return Optional.of(split.over(new Project(groups.relation(), parts), top.groupingSets(), results));
     }
 }

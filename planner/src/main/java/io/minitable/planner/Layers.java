@@ -1,30 +1,31 @@
 package io.minitable.planner;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.estimate.Probe;
+import io.minitable.estimate.Variant;
+import io.minitable.sql.fragment.Broadcast;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.types.SqlType;
 import io.minitable.types.batch.BatchSeries;
 import io.minitable.types.batch.CellCursor;
-import io.minitable.sql.fragment.Broadcast;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.batch.EncodedRows;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
-import io.minitable.sql.fragment.Fragment;
-import java.util.function.Function;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Optional;
-import io.minitable.estimate.Probe;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
-import io.minitable.types.SqlType;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.estimate.Variant;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Cuts a read whose sides have other rows in each {@link Variant} into a read for each set of variants that agree. A shard matches a row
@@ -44,12 +45,15 @@ public final class Layers {
     private record Varying(Side.OnShards use, EncodedRows rows, int[] excluded) {
         static Varying of(Side.OnShards use, Broadcast all) {
             var rows = new EncodedRows(all.batches());
-            return new Varying(use, rows, IntStream.range(0, rows.count())
-                    .map(row -> {
-                        CellCursor last = rows.cell(row, rows.types().size() - 1);
-                        return last.hasValue() ? (int) last.readLong() : 0;
-                    })
-                    .toArray());
+            return new Varying(
+                    use,
+                    rows,
+                    IntStream.range(0, rows.count())
+                            .map(row -> {
+                                CellCursor last = rows.cell(row, rows.types().size() - 1);
+                                return last.hasValue() ? (int) last.readLong() : 0;
+                            })
+                            .toArray());
         }
 
         /** Without the last column. */
@@ -73,7 +77,9 @@ public final class Layers {
         this.read = read;
         this.rowsOf = rowsOf;
         for (Side side : sides) {
-            if (!side.variants().isEmpty() && read.fragment().joins().stream().anyMatch(join -> join.side().name().equals(side.name()))) {
+            if (!side.variants().isEmpty()
+                    && read.fragment().joins().stream()
+                            .anyMatch(join -> join.side().name().equals(side.name()))) {
                 varying.put(side.name(), Varying.of(requireNonNull(side.onShards()), rowsOf.apply(side.name())));
             }
         }
@@ -86,17 +92,24 @@ public final class Layers {
 
     private List<Layer> layers() {
         boolean isSummarized = read.gathering() instanceof Gathering.Summarized;
-        if (varying.isEmpty() || (!isSummarized && varying.values().stream().allMatch(side -> side.rows.areUniqueIn(side.use.keyCount())))) {
+        if (varying.isEmpty()
+                || (!isSummarized
+                        && varying.values().stream().allMatch(side -> side.rows.areUniqueIn(side.use.keyCount())))) {
             return List.of(new Layer(Variant.WHOLE, () -> read.with(BindSides.apply(read.fragment(), rowsOf))));
         }
         Map<Variant, List<Variant>> byFirst = new EnumMap<>(Variant.class);
-        varying.values().stream().flatMap(side -> side.use.variants().stream()).distinct().sorted().forEach(variant -> {
-            Variant first = byFirst.keySet().stream()
-                    .filter(earlier -> varying.values().stream().allMatch(side -> side.isSameIn(earlier, variant)))
-                    .findFirst()
-                    .orElse(variant);
-            byFirst.computeIfAbsent(first, _ -> new ArrayList<>()).add(variant);
-        });
+        varying.values().stream()
+                .flatMap(side -> side.use.variants().stream())
+                .distinct()
+                .sorted()
+                .forEach(variant -> {
+                    Variant first = byFirst.keySet().stream()
+                            .filter(earlier ->
+                                    varying.values().stream().allMatch(side -> side.isSameIn(earlier, variant)))
+                            .findFirst()
+                            .orElse(variant);
+                    byFirst.computeIfAbsent(first, _ -> new ArrayList<>()).add(variant);
+                });
         return byFirst.values().stream()
                 .map(variants -> new Layer(variants.getFirst(), () -> read.with(inParts(boundFor(variants), variants))))
                 .toList();
@@ -104,7 +117,8 @@ public final class Layers {
 
     /** The column that says which variants lack a row becomes a constant, which rows without a match have too. */
     private Fragment boundFor(List<Variant> variants) {
-        Scalar others = Scalars.integer(~variants.stream().mapToInt(Variant::bit).sum());
+        Scalar others =
+                Scalars.integer(~variants.stream().mapToInt(Variant::bit).sum());
         Map<Variable, Scalar> constants = new HashMap<>();
         Fragment fragment = read.fragment().mapJoins(join -> {
             if (!varying.containsKey(join.side().name())) {
@@ -115,7 +129,9 @@ public final class Layers {
         });
         return BindSides.apply(
                 fragment.map(scalar -> Trees.substitute(scalar, constants)),
-                name -> Optional.ofNullable(varying.get(name)).map(side -> side.in(variants.getFirst())).orElseGet(() -> rowsOf.apply(name)));
+                name -> Optional.ofNullable(varying.get(name))
+                        .map(side -> side.in(variants.getFirst()))
+                        .orElseGet(() -> rowsOf.apply(name)));
     }
 
     /** The fragment without the hash parts that none of the variants has. */

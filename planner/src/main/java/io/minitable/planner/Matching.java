@@ -1,18 +1,15 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Aggregate;
-import java.util.Optional;
-import java.util.function.Predicate;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.rewrite.Nulls;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The rows of one sample, and another input that they are matched with. Each stands by itself, and may be read twice. */
 record Matching(Relation rows, Relation other) {
@@ -21,7 +18,9 @@ record Matching(Relation rows, Relation other) {
         return Stream.of(new Matching(one, two), new Matching(two, one))
                 .filter(inputs -> AggregateBeforeJoin.listedSamples(inputs.rows, isSampled) == 1
                         && AggregateBeforeJoin.listedSamples(inputs.other, isSampled) == 0
-                        && Stream.of(one, two).allMatch(input -> RowChain.isRepeatable(input) && Trees.outerVariables(input).isEmpty()))
+                        && Stream.of(one, two)
+                                .allMatch(input -> RowChain.isRepeatable(input)
+                                        && Trees.outerVariables(input).isEmpty()))
                 .findFirst();
     }
 

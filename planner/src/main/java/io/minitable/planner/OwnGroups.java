@@ -1,39 +1,38 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.estimate.Probe;
+import io.minitable.estimate.ProbesOfGroups;
+import io.minitable.sql.fragment.Step;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.tree.Relation.Aggregation;
-import java.util.ArrayList;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.syntax.FromItem.JoinKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.minitable.sql.rewrite.Numbers;
 import java.util.Optional;
-import io.minitable.estimate.Probe;
-import io.minitable.estimate.ProbesOfGroups;
-import io.minitable.sql.rewrite.Reals;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
 import java.util.Set;
-import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.fragment.Step;
-import java.util.stream.Stream;
-import io.minitable.sql.rewrite.Trees;
 import java.util.function.UnaryOperator;
-import io.minitable.sql.tree.Relation.Unnest;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Variables;
-import io.minitable.sql.tree.Relation.Windowing;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.tree.Relation.Scan;
+import java.util.stream.Stream;
 
 /**
  * The groups of a sample's rows by some keys, on which the windows and filters of those rows are repeated. The rows of a group are peers
@@ -77,7 +76,9 @@ final class OwnGroups {
     }
 
     static List<Binding> bindings(Map<Scalar, Variable> keys) {
-        return keys.entrySet().stream().map(key -> new Binding(key.getValue(), key.getKey())).toList();
+        return keys.entrySet().stream()
+                .map(key -> new Binding(key.getValue(), key.getKey()))
+                .toList();
     }
 
     List<Variable> keyColumns() {
@@ -142,10 +143,11 @@ final class OwnGroups {
         }
         return switch (function.name()) {
             case "cume_dist" -> Optional.of(Reals.over(count(partition, order), count(partition, List.of())));
-            case "percent_rank" -> Optional.of(Reals.call(
-                    "coalesce",
-                    Reals.over(rowsBefore(partition, order), Reals.minus(count(partition, List.of()), Reals.ONE)),
-                    Reals.ZERO));
+            case "percent_rank" ->
+                Optional.of(Reals.call(
+                        "coalesce",
+                        Reals.over(rowsBefore(partition, order), Reals.minus(count(partition, List.of()), Reals.ONE)),
+                        Reals.ZERO));
             case "ntile" -> tile(function, partition, order);
             default -> isCut ? Optional.empty() : aggregate(window, partition, order);
         };
@@ -186,24 +188,30 @@ final class OwnGroups {
     }
 
     private Scalar rowsBefore(List<Scalar> partition, List<SortKey> order) {
-        List<Scalar> peers = Stream.concat(partition.stream(), order.stream().map(SortKey::value)).toList();
+        List<Scalar> peers = Stream.concat(partition.stream(), order.stream().map(SortKey::value))
+                .toList();
         return Scalars.call("-", count(partition, order), count(peers, List.of()));
     }
 
     private Scalar over(String function, Scalar part, List<Scalar> partition, List<SortKey> order) {
-        Binding total = variables.bind("total", new Window(Aggregates.call(function, null, part.type(), part), partition, order, null));
+        Binding total = variables.bind(
+                "total", new Window(Aggregates.call(function, null, part.type(), part), partition, order, null));
         operators.add(groups -> new Windowing(groups, List.of(total)));
         return Numbers.stored(total.variable(), part.type());
     }
 
     /** Repeats each group for the tiles that it reaches into. SQL lets peers come in any order, and here they come by the other keys. */
     private Optional<Scalar> tile(Aggregate ntile, List<Scalar> partition, List<SortKey> order) {
-        if (isCut || !(ntile.arguments().getFirst() instanceof Constant(Integer tileCount, var _)) || tileCount < 1) {
+        if (isCut
+                || isFiltered
+                || !(ntile.arguments().getFirst() instanceof Constant(Integer tileCount, var _))
+                || tileCount < 1) {
             return Optional.empty();
         }
         List<SortKey> strict = new ArrayList<>(order);
         keys.values().stream()
-                .filter(key -> !partition.contains(key) && order.stream().noneMatch(each -> each.value().equals(key)))
+                .filter(key -> !partition.contains(key)
+                        && order.stream().noneMatch(each -> each.value().equals(key)))
                 .forEach(key -> strict.add(new SortKey(key, false, false)));
         var tiles = new Tiles(count(partition, List.of()), Numbers.whole(tileCount));
         Scalar end = count(partition, strict);

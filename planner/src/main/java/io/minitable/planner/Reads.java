@@ -151,7 +151,6 @@ final class Reads {
     boolean canSummarize(Pipeline pipeline, List<Binding> keys) {
         return origins.apply(pipeline.scan()) instanceof Origin.Sample sample
                 && sample.hasRoom()
-                
                 && pipeline.isRepeatable(keys)
                 && keys.stream()
                         .allMatch(key -> GroupKeys.canIdentify(key.value().type()));

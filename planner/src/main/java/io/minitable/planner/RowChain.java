@@ -1,33 +1,33 @@
 package io.minitable.planner;
 
+import io.minitable.estimate.Variant;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
-import java.util.function.UnaryOperator;
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
-import io.minitable.sql.tree.Relation.Limit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
 import java.util.Set;
-import io.minitable.sql.tree.Scalar.Subquery;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.estimate.Variant;
-import io.minitable.sql.tree.Relation.Windowing;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.tree.Relation.Scan;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The filters and windows between the rows of one sample and an operator, with every projection among them written out. It begins at the
@@ -42,7 +42,10 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
     static Optional<RowChain> below(Relation operator, Predicate<Scan> isSampled) {
         List<Relation> chain = new ArrayList<>(List.of(operator));
         Relation rows = operator.inputs().getFirst();
-        while (rows instanceof Filter || rows instanceof Project || rows instanceof Windowing || isLateralLookup(rows)) {
+        while (rows instanceof Filter
+                || rows instanceof Project
+                || rows instanceof Windowing
+                || isLateralLookup(rows)) {
             chain.add(rows);
             rows = rows.inputs().getFirst();
         }
@@ -64,7 +67,8 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
             if (step instanceof Join join) {
                 steps.add(new Join(join.kind(), join.left(), inlining.apply(join.right()), Constant.TRUE));
             }
-            Relation inlined = (step instanceof Join join ? new Filter(join, join.condition()) : step).map(input -> input, inliner);
+            Relation inlined = (step instanceof Join join ? new Filter(join, join.condition()) : step)
+                    .map(input -> input, inliner);
             if (inlined.scalars().stream().anyMatch(scalar -> Trees.size(scalar) > MAX_EXPRESSION_SIZE)) {
                 return Optional.empty();
             } else if (inlined instanceof Project project) {
@@ -83,34 +87,50 @@ record RowChain(Relation rows, List<Relation> steps, Map<Variable, Scalar> outpu
     }
 
     private static boolean looksAtOtherRows(Relation operator) {
-        return operator instanceof Windowing || operator instanceof Join || Trees.hasScalar(operator, RowChain::readsOtherRows);
+        return operator instanceof Windowing
+                || operator instanceof Join
+                || Trees.hasScalar(operator, RowChain::readsOtherRows);
     }
 
     private static boolean isLateralLookup(Relation operator) {
         return operator instanceof Join join
-                && (join.kind() == JoinKind.INNER || (join.kind() == JoinKind.LEFT && join.condition().equals(Constant.TRUE)))
+                && (join.kind() == JoinKind.INNER
+                        || (join.kind() == JoinKind.LEFT && join.condition().equals(Constant.TRUE)))
                 && foldsForEachRow(join.right(), true);
     }
 
     /** Whether it is a subquery that no plain join can stand for. One that only tests for a row can do without its limit. */
     static boolean readsOtherRows(Scalar part) {
-        return part instanceof Subquery subquery && foldsForEachRow(subquery.relation(), subquery.kind() == SubqueryKind.SCALAR);
+        return part instanceof Subquery subquery
+                && foldsForEachRow(subquery.relation(), subquery.kind() == SubqueryKind.SCALAR);
     }
 
     private static boolean foldsForEachRow(Relation subquery, boolean needsLimits) {
         return !Trees.outerVariables(subquery).isEmpty()
                 && !Trees.scans(subquery).isEmpty()
-                && Trees.contains(subquery, inner -> (inner instanceof Aggregation || (needsLimits && inner instanceof Limit)) && !Trees.outerVariables(inner).isEmpty());
+                && Trees.contains(
+                        subquery,
+                        inner -> (inner instanceof Aggregation || (needsLimits && inner instanceof Limit))
+                                && !Trees.outerVariables(inner).isEmpty());
     }
 
     /** An expression of the operator above, in the terms of the steps. */
     Scalar inline(Scalar scalar) {
-        return SplitAggregates.isGrouping(scalar) ? scalar : Variant.withoutSuspects(Substitution.of(outputs).apply(scalar));
+        return SplitAggregates.isGrouping(scalar)
+                ? scalar
+                : Variant.withoutSuspects(Substitution.of(outputs).apply(scalar));
     }
 
     /** Whether it is computed from one row's own columns, and from some of them. */
     boolean isOfRow(Scalar scalar) {
         Set<Variable> used = Trees.variables(scalar);
-        return !used.isEmpty() && rows.columns().containsAll(used) && Trees.isMovable(scalar) && !(scalar instanceof Aggregate) && !(scalar instanceof Window) && !Scalars.contains(scalar, part -> part instanceof Call call && call.function().needsGateway());
+        return !used.isEmpty()
+                && rows.columns().containsAll(used)
+                && Trees.isMovable(scalar)
+                && !(scalar instanceof Aggregate)
+                && !(scalar instanceof Window)
+                && !Scalars.contains(
+                        scalar,
+                        part -> part instanceof Call call && call.function().needsGateway());
     }
 }

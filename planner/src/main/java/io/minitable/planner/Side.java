@@ -1,13 +1,13 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Binding;
-import io.minitable.sql.function.FinalFunction;
 import com.google.common.collect.Lists;
-import java.util.Optional;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation;
 import io.minitable.estimate.Variant;
+import io.minitable.sql.function.FinalFunction;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,8 @@ public record Side(String name, JoinedPlan plan, @Nullable OnShards onShards, bo
                         && plan.plan().reads().getFirst() instanceof Read.Partial read
                         && read.rate() != null
                         && read.name().equals(rows.sql())
-                        && Lists.transform(columns, column -> FinalFunction.expanded(column.value())).equals(rows.columns())
+                        && Lists.transform(columns, column -> FinalFunction.expanded(column.value()))
+                                .equals(rows.columns())
                 ? Optional.of(read)
                 : Optional.empty();
     }

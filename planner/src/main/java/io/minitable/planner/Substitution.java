@@ -1,11 +1,12 @@
 package io.minitable.planner;
 
-import java.util.function.Function;
-import java.util.Map;
-import java.util.Optional;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
 /** Replaces parts of expressions, inside their subqueries too. A larger part goes before those within it. */
 record Substitution(Function<Scalar, Optional<? extends Scalar>> replacements) {
     static Substitution of(Map<? extends Scalar, ? extends Scalar> replacements) {
@@ -25,6 +26,8 @@ record Substitution(Function<Scalar, Optional<? extends Scalar>> replacements) {
     Relation apply(Relation relation) {
         return relation.map(
                 this::apply,
-                scalar -> SplitAggregates.isGrouping(scalar) ? scalar : relation instanceof Relation.Unnest ? scalar.map(this::apply) : apply(scalar));
+                scalar -> SplitAggregates.isGrouping(scalar)
+                        ? scalar
+                        : relation instanceof Relation.Unnest ? scalar.map(this::apply) : apply(scalar));
     }
 }

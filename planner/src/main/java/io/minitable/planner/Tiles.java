@@ -1,8 +1,9 @@
 package io.minitable.planner;
 
+import static io.minitable.sql.function.Scalars.call;
+
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
-import static io.minitable.sql.function.Scalars.call;
 
 /**
  * The arithmetic of {@code ntile}, on {@code bigint}s. Rows and tiles are numbered from 0. The first tiles have one row more than the

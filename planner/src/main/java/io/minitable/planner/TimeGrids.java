@@ -1,7 +1,5 @@
 package io.minitable.planner;
 
-import java.util.Collections;
-import java.util.concurrent.TimeUnit;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -19,11 +17,13 @@ import io.minitable.types.value.Interval;
 import io.minitable.types.value.PgType;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The times of a query that come from {@code generate_series} or {@code date_trunc}, and so lie on a <i>grid</i>: a whole number of steps from an origin. A time
@@ -39,7 +39,16 @@ final class TimeGrids {
 
     /** For each unit of {@code date_trunc}, a step that all its results are whole numbers of. */
     private static final Map<String, Long> UNITS = Map.of(
-            "minute", TimeUnit.MINUTES.toMicros(1), "hour", TimeUnit.HOURS.toMicros(1), "day", Interval.DAY_MICROS, "week", Interval.DAY_MICROS, "month", Interval.DAY_MICROS);
+            "minute",
+            TimeUnit.MINUTES.toMicros(1),
+            "hour",
+            TimeUnit.HOURS.toMicros(1),
+            "day",
+            Interval.DAY_MICROS,
+            "week",
+            Interval.DAY_MICROS,
+            "month",
+            Interval.DAY_MICROS);
 
     private final Map<Variable, Scalar> definitions = new HashMap<>();
 
@@ -59,7 +68,9 @@ final class TimeGrids {
         for (Relation operator : Trees.operators(query)) {
             List<Binding> bindings = operator instanceof Project project
                     ? project.bindings()
-                    : operator instanceof Unnest unnest ? unnest.arrays() : operator instanceof Relation.Aggregation groups ? groups.keys() : List.of();
+                    : operator instanceof Unnest unnest
+                            ? unnest.arrays()
+                            : operator instanceof Relation.Aggregation groups ? groups.keys() : List.of();
             bindings.stream()
                     .filter(each -> !each.value().equals(each.variable()))
                     .forEach(each -> definitions.put(each.variable(), each.value()));
@@ -81,10 +92,14 @@ final class TimeGrids {
             Scalar time = operands.get(side);
             Scalar bound = operands.get(1 - side);
             boolean startsAtGrid = Set.of(">=", "<").contains(call.name()) == (side == 0);
-            Optional<Scalar> step = isTimestamp(time.type()) && gridOf(time).isEmpty()
-                    ? gridOf(bound).filter(grid -> grid.stepMicros > 1).map(grid -> stepOf(time, grid, startsAtGrid))
+            Optional<Scalar> step = isTimestamp(time.type())
+                    ? gridOf(bound)
+                            .filter(grid -> grid.stepMicros
+                                    > gridOf(time).map(Grid::stepMicros).orElse(1L))
+                            .map(grid -> stepOf(time, grid, startsAtGrid))
                     : wholeStepOf(time, bound, startsAtGrid);
-            if (step.isPresent() && operands.stream().noneMatch(each -> Trees.variables(each).isEmpty())) {
+            if (step.isPresent()
+                    && operands.stream().noneMatch(each -> Trees.variables(each).isEmpty())) {
                 operands.set(side, step.get());
                 return new Call(call.name(), operands, call.type());
             }
@@ -142,9 +157,12 @@ final class TimeGrids {
             case Cast(Scalar value, SqlType type)
             when isTimestamp(type) && type.equals(SqlType.of(type.kind())) -> gridOf(value);
             case Call call when !call.type().is(PgType.TIMESTAMP) -> Optional.empty();
-            case Call call when call.name().equals("date_trunc") && call.arguments().getFirst() instanceof Constant(String unit, var _) ->
+            case Call call
+            when call.name().equals("date_trunc")
+                    && call.arguments().getFirst() instanceof Constant(String unit, var _) ->
                 Optional.ofNullable(UNITS.get(unit)).map(step -> new Grid(EPOCH, step));
-            case Call call when call.name().equals("generate_series") ->
+            case Call call
+            when call.name().equals("generate_series") ->
                 Optional.of(call.arguments().getFirst())
                         .filter(start ->
                                 Trees.isMovable(start) && Trees.variables(start).isEmpty())

@@ -1,9 +1,8 @@
 package io.minitable.query.execute;
 
-import io.minitable.duckdb.emit.DuckDbSql;
-import java.util.stream.Stream;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
+import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.estimate.Variant;
 import io.minitable.planner.Side;
 import io.minitable.protocol.RowBatch;
@@ -12,7 +11,6 @@ import io.minitable.query.fetch.Rows;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
-import io.minitable.types.batch.BatchSeries;
 import io.minitable.types.batch.EncodedRows;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageBatches;
@@ -21,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,8 @@ record SideRows(Side side, SideRoom room) {
         List<String> cellTypes = Lists.transform(types(), DuckDbSql::type);
         return of(Stream.generate(feed::next)
                 .takeWhile(Objects::nonNull)
-                .map(chunk -> chunk instanceof Feed.Chunk.Encoded(RowBatch batch) && batch.getTypesList().equals(cellTypes)
+                .map(chunk -> chunk instanceof Feed.Chunk.Encoded(RowBatch batch)
+                                && batch.getTypesList().equals(cellTypes)
                         ? batch
                         : Inputs.encoded(new Feed.Chunk.Decoded(types(), chunk.rows())))
                 .iterator());

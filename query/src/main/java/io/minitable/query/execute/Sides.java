@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Probe;
-import io.minitable.planner.BindSides;
 import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Layers;
 import io.minitable.planner.Plan;
@@ -109,7 +108,8 @@ record Sides(
         List<Runnable> fetches = new ArrayList<>(List.of(() -> fetch(execution, first, plan)));
         layers.stream().skip(1).forEach(layer -> {
             if (Probe.OTHER_HALVES.contains(layer.first())) {
-                fetches.add(() -> execution.addForOtherHalves(read, () -> fetcher.apply(layer.read().get())));
+                fetches.add(() -> execution.addForOtherHalves(
+                        read, () -> fetcher.apply(layer.read().get())));
             } else {
                 Read later = layer.read().get();
                 announcer.accept(later);

@@ -1,16 +1,17 @@
 package io.minitable.query.execute;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.minitable.core.MinitableException;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.minitable.core.SqlState;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows over rows, correlated subqueries, outer joins and unions, which the planner turns into joins that shards can make. */
 class OwnGroupsTest extends OnCrawlTables {
@@ -70,7 +71,9 @@ class OwnGroupsTest extends OnCrawlTables {
     void theAnswerIsThatOfTheQueryAsWritten(String template) {
         String sql = template.replace("#", "TABLESAMPLE BERNOULLI (50)");
 
-        assertThat(Crawl.comparable(template, tables.run(sql, null, 3))).as(sql).isEqualTo(Crawl.comparable(template, tables.unsplit(sql)));
+        assertThat(Crawl.comparable(template, tables.run(sql, null, 3)))
+                .as(sql)
+                .isEqualTo(Crawl.comparable(template, tables.unsplit(sql)));
         assertThat(tables.rowsShipped()).as(sql).isLessThan(FEW_ROWS);
     }
 
@@ -80,7 +83,9 @@ class OwnGroupsTest extends OnCrawlTables {
         String sql = template.replace("#", "");
         for (String rate : List.of("100%", "50%", "2%")) {
             List<String> expected = outcome(sql, () -> plainly(tables.surveyed(sql, rate, 2)));
-            assertThat(outcome(sql, () -> tables.run(sql, rate, 2))).as("%s at %s", sql, rate).isEqualTo(expected);
+            assertThat(outcome(sql, () -> tables.run(sql, rate, 2)))
+                    .as("%s at %s", sql, rate)
+                    .isEqualTo(expected);
             assertThat(tables.rowsShipped()).as("%s at %s", sql, rate).isLessThan(FEW_ROWS);
         }
     }
@@ -88,8 +93,9 @@ class OwnGroupsTest extends OnCrawlTables {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 64, 999, 5_000})
     void tilesHaveTheirSizesWhetherOrNotThereAreRowsForAll(int tiles) {
-        String sql = "SELECT q, count(*), min(hits), max(hits) FROM (SELECT hits, ntile(%d) OVER (ORDER BY hits) q FROM events) t GROUP BY 1 ORDER BY 1"
-                .formatted(tiles);
+        String sql =
+                "SELECT q, count(*), min(hits), max(hits) FROM (SELECT hits, ntile(%d) OVER (ORDER BY hits) q FROM events) t GROUP BY 1 ORDER BY 1"
+                        .formatted(tiles);
 
         assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
         assertThat(tables.rowsShipped()).isLessThan(20);
@@ -97,7 +103,8 @@ class OwnGroupsTest extends OnCrawlTables {
 
     @Test
     void aValueThatNoRowNeedsFailsNoQuery() {
-        String sql = "SELECT count(CASE WHEN score < 0 THEN 1 / (m - m) END) FROM (SELECT score, avg(score) OVER (PARTITION BY lang) m FROM docs) t";
+        String sql =
+                "SELECT count(CASE WHEN score < 0 THEN 1 / (m - m) END) FROM (SELECT score, avg(score) OVER (PARTITION BY lang) m FROM docs) t";
 
         assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
     }

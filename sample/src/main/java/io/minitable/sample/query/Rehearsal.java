@@ -7,6 +7,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.planner.FirstRead;
 import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.Subscription;
@@ -41,6 +42,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -56,6 +58,9 @@ final class Rehearsal {
 
     /** The last block is long enough to have its unique texts as symbols. */
     private static final int LAST_BLOCK_ROWS = 4 * BLOCK_ROWS;
+
+    /** Enough for the loops that index a side to be compiled. */
+    private static final int DIMENSION_ROWS = 70_000;
 
     private static final int ROWS_A_DEATH = 50;
 
@@ -133,7 +138,10 @@ final class Rehearsal {
     private static List<Fragment> panelsAt(String minute) {
         return Stream.concat(
                         PANELS.lines().map(sql -> FirstRead.of(sql.replace(":mm", ":" + minute), SCHEMA)),
-                        Stream.of(join(), histogram()))
+                        Stream.of(
+                                join("name", 2_000, i -> "n" + i),
+                                join("whole", DIMENSION_ROWS + Integer.parseInt(minute), i -> i),
+                                histogram()))
                 .toList();
     }
 
@@ -144,16 +152,17 @@ final class Rehearsal {
     }
 
     /** Counts by a column of a dimension. */
-    private static Fragment join() {
-        List<@Nullable Object[]> rows = IntStream.range(0, 2000)
-                .<@Nullable Object[]>mapToObj(i -> new Object[] {"n" + i, "c" + i % 9})
+    private static Fragment join(String key, int rowCount, IntFunction<Object> keyOfRow) {
+        List<@Nullable Object[]> rows = IntStream.range(0, rowCount)
+                .<@Nullable Object[]>mapToObj(i -> new Object[] {keyOfRow.apply(i), "c" + i % 9})
                 .toList();
-        List<Variable> added = List.of(Columns.added(0, SqlType.TEXT), Columns.added(1, SqlType.TEXT));
+        SqlType keyType = column(key).type();
+        List<Variable> added = List.of(Columns.added(0, keyType), Columns.added(1, SqlType.TEXT));
         var join = new Step.Join(
                 false,
-                List.of(new Step.Join.Key(column("name"), false)),
+                List.of(new Step.Join.Key(column(key), false)),
                 added,
-                Broadcast.of(List.of(RowBatches.of(List.of("VARCHAR", "VARCHAR"), rows))));
+                Broadcast.of(List.of(RowBatches.of(List.of(DuckDbSql.type(keyType), "VARCHAR"), rows))));
         var sum = new PartialAggregate(PartialAggregate.Function.SUM, List.of(column("small")), null);
         return new Fragment(List.of(), List.of(join), List.of(added.getLast()), true, List.of(sum), List.of(), null);
     }

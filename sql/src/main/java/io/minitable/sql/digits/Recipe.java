@@ -1,7 +1,5 @@
 package io.minitable.sql.digits;
 
-import java.math.BigInteger;
-import java.util.function.Predicate;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
@@ -13,10 +11,12 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.SqlType;
 import io.minitable.types.numeric.Recipes;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,10 +181,18 @@ public final class Recipe {
         if (!(bound instanceof Scalar.Constant(String recipe, var _))) {
             BigDecimal unit = BigDecimal.ONE.movePointLeft(scale);
             Scalar nearest = sequence(
-                    bound, word(BigInteger.TEN.pow(scale)), word("*"), word(isDown ? "floor" : "ceil"), word(unit.toPlainString()), word("*"));
-            return isShared.test(bound) ? Optional.of(Scalars.call(operator, exact, valueOf(nearest, type))) : Optional.empty();
+                    bound,
+                    word(BigInteger.TEN.pow(scale)),
+                    word("*"),
+                    word(isDown ? "floor" : "ceil"),
+                    word(unit.toPlainString()),
+                    word("*"));
+            return isShared.test(bound)
+                    ? Optional.of(Scalars.call(operator, exact, valueOf(nearest, type)))
+                    : Optional.empty();
         }
-        BigDecimal nearest = Recipes.evaluate(recipe).setScale(scale, isDown ? RoundingMode.FLOOR : RoundingMode.CEILING);
+        BigDecimal nearest =
+                Recipes.evaluate(recipe).setScale(scale, isDown ? RoundingMode.FLOOR : RoundingMode.CEILING);
         if (nearest.precision() > LONG_DIGITS) {
             return Optional.empty();
         }

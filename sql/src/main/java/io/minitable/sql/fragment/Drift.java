@@ -1,14 +1,14 @@
 package io.minitable.sql.fragment;
 
-import io.minitable.types.batch.CellType;
 import io.minitable.sql.compute.EngineValues;
+import io.minitable.sql.function.Literals;
 import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
 import io.minitable.types.batch.CellCursor;
-import io.minitable.sql.function.Literals;
+import io.minitable.types.batch.CellType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;

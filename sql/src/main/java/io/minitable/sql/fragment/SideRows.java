@@ -1,13 +1,10 @@
 package io.minitable.sql.fragment;
 
-import java.util.function.Predicate;
 import io.minitable.types.batch.CellCursor;
 import io.minitable.types.batch.EncodedRows;
-import io.minitable.types.batch.RowBatches;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the rows of two versions of a join's side, whatever their order. */

@@ -1,13 +1,11 @@
 package io.minitable.types.batch;
 
-import java.util.ArrayList;
-
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.protocol.RowBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.minitable.types.batch;
 
-import io.minitable.protocol.RowBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.minitable.protocol.RowBatch;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;

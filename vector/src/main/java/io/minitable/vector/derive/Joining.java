@@ -40,10 +40,8 @@ final class Joining {
                 step.keys().stream().map(each -> each.matchesNull()).toList());
         this.step = step;
         this.cache = cache;
-        this.side = cache.get(
-                key,
-                SideIndex.class,
-                () -> new SideIndex(SideColumns.of(key.types, rows), key.matchNulls));
+        this.side =
+                cache.get(key, SideIndex.class, () -> new SideIndex(SideColumns.of(key.types, rows), key.matchNulls));
     }
 
     private static boolean hasEqualSpellings(SqlType type) {
@@ -85,7 +83,6 @@ final class Joining {
         }
     }
 
-    
     private void matchOnce(DerivedSource input, Selection selection, int[] matches, BiConsumer<Source, long[]> output) {
         long[] matched = selection.wantedExcept(matches, SideIndex.UNMATCHED);
         MatchedRows.SideValues values = (position, wanted) -> {

@@ -1,7 +1,8 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.heap.Heap;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
+
 /**
  * Numbers integers that lie close together from 1, in their order. It has a bit for each integer of their range, and beside every 32 bits
  * the count of those that are set before them. A million ids thus take 250 kB, which stay in a core's own cache, and one load finds a number.

@@ -1,13 +1,12 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.page.Page;
 import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.SqlType;
 import io.minitable.types.value.PgType;
 import io.minitable.vector.block.BlockColumn;
-import io.minitable.vector.page.Column;
+import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageBuilder;
 import io.minitable.vector.scan.Unsupported;
 import java.time.Instant;
@@ -27,7 +26,7 @@ final class SideColumns {
         }
         PageBuilder page = builder(types, side.rowCount());
         side.batches().forEach(page::add);
-        
+
         return finish(page);
     }
 

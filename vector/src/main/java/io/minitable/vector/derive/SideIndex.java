@@ -1,13 +1,13 @@
 package io.minitable.vector.derive;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.heap.Heap;
-import java.util.List;
-import io.minitable.vector.page.Page;
 import io.minitable.vector.page.Column;
+import io.minitable.vector.page.Page;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The small side of a join as columns, with its rows in the order of their keys' groups. Groups are numbered from 1, and none is empty.

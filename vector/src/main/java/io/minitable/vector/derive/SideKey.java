@@ -1,18 +1,18 @@
 package io.minitable.vector.derive;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.CodedColumn;
-import io.minitable.vector.heap.Heap;
-import java.util.stream.IntStream;
-import io.minitable.vector.block.IntegerColumn;
-import org.jspecify.annotations.Nullable;
-import io.minitable.vector.block.PlainColumn;
-import io.minitable.vector.scan.Unsupported;
-import static java.util.Objects.requireNonNull;
-
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
+import io.minitable.vector.scan.Unsupported;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct values of one key of a join's small side, numbered from 1. NULL has a number if the side has it and it matches itself. A
@@ -28,13 +28,16 @@ final class SideKey {
     private final int count;
 
     SideKey(BlockColumn column, boolean matchesNull) {
-        this.byRank = column instanceof IntegerColumn numbers && RankedBits.suits(numbers) ? new RankedBits(numbers) : null;
+        this.byRank =
+                column instanceof IntegerColumn numbers && RankedBits.suits(numbers) ? new RankedBits(numbers) : null;
         this.byHash = column instanceof IntegerColumn numbers && byRank == null ? hashed(numbers) : null;
         this.byCode = column instanceof CodedColumn coded ? coded.dictionary() : null;
         if (byRank == null && byHash == null && byCode == null) {
             throw new Unsupported("a join on floats");
         }
-        int values = byRank != null ? byRank.count() : byHash != null ? byHash.count() : requireNonNull(byCode).size();
+        int values = byRank != null
+                ? byRank.count()
+                : byHash != null ? byHash.count() : requireNonNull(byCode).size();
         this.nullId = matchesNull && column.nulls().any() ? values + 1 : 0;
         this.count = Math.max(values, nullId);
     }
@@ -62,11 +65,17 @@ final class SideKey {
     /** The number of the value at each row of the column that it was made of. */
     int[] ownIds(BlockColumn column) {
         int[] ids = Heap.ints(column.rowCount());
-        inBatches(column, IntStream.range(0, ids.length).toArray(), ids, byCode == null ? this::findIntegers : (codes, count, into, at) -> {
-            for (int i = 0; i < count; i++) {
-                into[at + i] = (int) codes[i] + 1;
-            }
-        });
+        inBatches(
+                column,
+                IntStream.range(0, ids.length).toArray(),
+                ids,
+                byCode == null
+                        ? this::findIntegers
+                        : (codes, count, into, at) -> {
+                            for (int i = 0; i < count; i++) {
+                                into[at + i] = (int) codes[i] + 1;
+                            }
+                        });
         for (int row = 0; column.nulls().any() && row < ids.length; row++) {
             ids[row] = column.nulls().get(row) ? nullId : ids[row];
         }

@@ -1,8 +1,8 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.compute.LogicBodies;
 import io.minitable.types.SqlType;
 import io.minitable.vector.simd.Ranges;
-import io.minitable.sql.compute.LogicBodies;
 import java.util.Arrays;
 
 /** A condition that looks at vectors, and so at one batch after another. */
@@ -82,7 +82,8 @@ abstract class BatchCondition implements Condition {
         /** Replaces each pair of floating numerics by their order and 0. */
         private static void toSigns(Vector one, Vector other) {
             for (int i = 0; i < one.count; i++) {
-                one.values[i] = LogicBodies.compareSettled(Double.longBitsToDouble(one.values[i]), Double.longBitsToDouble(other.values[i]));
+                one.values[i] = LogicBodies.compareSettled(
+                        Double.longBitsToDouble(one.values[i]), Double.longBitsToDouble(other.values[i]));
                 other.values[i] = 0;
             }
         }

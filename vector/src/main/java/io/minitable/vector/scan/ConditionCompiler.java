@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.rewrite.Trees;
 import io.minitable.core.Cells;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.FinalFunction;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -222,7 +222,8 @@ final class ConditionCompiler {
 
     /** A comparison that depends on one column alone is looked up for each of that column's values instead. */
     private static boolean areFloatingNumericsOfSeveralColumns(Call comparison) {
-        return comparison.arguments().stream().allMatch(operand -> operand.type().isFloatingNumeric() && !(operand instanceof Constant))
+        return comparison.arguments().stream()
+                        .allMatch(operand -> operand.type().isFloatingNumeric() && !(operand instanceof Constant))
                 && Trees.variables(comparison).size() > 1;
     }
 

@@ -159,7 +159,9 @@ final class TimeCompiler {
     Condition comparison(String operator, List<Scalar> operands) {
         Expression left = span(operands.getFirst());
         Expression right = span(operands.getLast());
-        return left == null || right == null ? null : new BatchCondition.Comparison(operator, left, right, SqlType.BIGINT);
+        return left == null || right == null
+                ? null
+                : new BatchCondition.Comparison(operator, left, right, SqlType.BIGINT);
     }
 
     /** A field or a part of a difference of timestamps. */

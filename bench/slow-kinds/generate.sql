@@ -1,0 +1,1 @@
+../sixth-corpus/generate.sql
