@@ -16,7 +16,6 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import io.minitable.types.value.PgType;
 import java.util.ArrayList;
@@ -88,12 +87,12 @@ record AggregateMatches(Predicate<Scan> isSampled, TimeGrids grids, Variables va
                 Binding.mapAll(Binding.passThrough(groups.columns()), column -> results.getOrDefault(column, column))));
     }
 
-    /** All the aggregates in question pass over a row in which an operand is NULL. */
+    /** All the aggregates in question pass over a row in which an operand is NULL. Only a percentile has its operand in its order. */
     private static boolean ignoresPadding(Aggregate aggregate, Relation rows) {
-        return Stream.concat(
-                        aggregate.arguments().stream(),
-                        aggregate.order().stream().map(SortKey::value))
-                .anyMatch(operand -> Nulls.isNullWith(operand, rows.columns()::contains));
+        List<Scalar> operands = Summaries.isQuantile(aggregate)
+                ? List.of(aggregate.order().getFirst().value())
+                : aggregate.arguments();
+        return operands.stream().anyMatch(operand -> Nulls.isNullWith(operand, rows.columns()::contains));
     }
 
     private static Scalar orOfNoRows(Variable result, Scalar aggregate) {

@@ -2,6 +2,7 @@ package io.minitable.planner;
 
 import com.google.common.collect.Iterables;
 import io.minitable.estimate.Probe;
+import io.minitable.estimate.Refusal;
 import io.minitable.sql.digits.Recipe;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -172,6 +173,10 @@ final class JoinOwnGroups {
         }
         Relation forGateway = over(operator, conditions, scalar -> scalar, groups::relation);
 
+        // A refusal, unlike an error, would not make a side be given up.
+        if (Trees.containsScalar(operator, Refusal::mayBeRaisedBy)) {
+            return Optional.of(new Forms(forGateway, forGateway));
+        }
         conditions.removeIf(groups::filter);
         Relation filtered = groups.relation();
         var computed = new Aggregates(variables);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -46,7 +48,7 @@ class OwnGroupsTest extends OnCrawlTables {
             SELECT d::date, count(DISTINCT lang) FILTER (WHERE fetched >= d), count(DISTINCT bytes % 20), sum(cost) FROM @ LEFT JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
             SELECT d, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE ok AND fetched::date BETWEEN d::date - 1 AND d::date) FROM @
             SELECT d, count(DISTINCT bytes % 20) FROM (SELECT DISTINCT date_trunc('day', fetched) d FROM docs #) t JOIN docs # ON fetched > d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
-            SELECT code, count(DISTINCT bytes % 20), percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes / 100), count(*), corr(score, bytes), regr_count(score, bytes), sum(score * length(family)) FROM langs LEFT JOIN docs # ON lang = code AND ok GROUP BY 1
+            SELECT code, count(DISTINCT bytes % 20), percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes / 100), count(*), corr(score, bytes), regr_count(score, bytes), sum(score * length(family)), sum(1 ORDER BY bytes) FROM langs LEFT JOIN docs # ON lang = code AND ok GROUP BY 1
             SELECT d, ok, count(DISTINCT bytes % 20), count(DISTINCT coalesce(lang, 'none')), sum(cost) FROM docs # RIGHT JOIN @ ON date_trunc('day', fetched) = d GROUP BY 1, 2
             SELECT d, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes / 100) FROM @ LEFT JOIN docs # ON fetched >= d AND fetched < d + interval '2 days' GROUP BY 1
             SELECT code, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE lang = code), (SELECT stddev(score) FROM docs # WHERE lang = code) FROM langs
@@ -90,6 +92,26 @@ class OwnGroupsTest extends OnCrawlTables {
         }
     }
 
+    /** {@code -Dqueries=2000} runs more. */
+    static Stream<String> randomQueries() {
+        return IntStream.range(0, Integer.getInteger("queries", 15))
+                .mapToObj(seed -> new RandomWindows(new SplittableRandom(seed)).query());
+    }
+
+    @ParameterizedTest
+    @MethodSource("randomQueries")
+    void anyMixOfThemIsAnsweredAsByThePlainPlan(String template) {
+        String sampled = template.replace("#", "TABLESAMPLE BERNOULLI (10)");
+        assertThat(Crawl.comparable(template, tables.run(sampled, null, 2)))
+                .as(sampled)
+                .isEqualTo(Crawl.comparable(template, tables.unsplit(sampled)));
+
+        String sql = template.replace("#", "");
+        assertThat(outcome(sql, () -> tables.run(sql, "20%", 2)))
+                .as(sql)
+                .isEqualTo(outcome(sql, () -> plainly(tables.surveyed(sql, "20%", 2))));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 64, 999, 5_000})
     void tilesHaveTheirSizesWhetherOrNotThereAreRowsForAll(int tiles) {
@@ -99,6 +121,15 @@ class OwnGroupsTest extends OnCrawlTables {
 
         assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
         assertThat(tables.rowsShipped()).isLessThan(20);
+    }
+
+    @Test
+    void aComparisonOfEstimatesIsRefusedAsByThePlainPlan() {
+        String sql =
+                "SELECT a > b, count(*) FROM (SELECT avg(score) OVER () a, avg(bytes) OVER (PARTITION BY left(host, 2), ok) b FROM docs) t GROUP BY 1";
+
+        assertThat(outcome(sql, () -> tables.run(sql, "20%", 2)))
+                .isEqualTo(outcome(sql, () -> plainly(tables.surveyed(sql, "20%", 2))));
     }
 
     @Test
