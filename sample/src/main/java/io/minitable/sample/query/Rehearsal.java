@@ -139,9 +139,7 @@ final class Rehearsal {
         return Stream.concat(
                         PANELS.lines().map(sql -> FirstRead.of(sql.replace(":mm", ":" + minute), SCHEMA)),
                         Stream.of(
-                                join("name", 2_000, i -> "n" + i),
-                                join("whole", DIMENSION_ROWS + Integer.parseInt(minute), i -> i),
-                                histogram()))
+                                join("name", 2_000, i -> "n" + i), join("whole", DIMENSION_ROWS, i -> i), histogram()))
                 .toList();
     }
 
