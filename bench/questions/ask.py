@@ -2,7 +2,7 @@
 
 The data and the questions are synthetic and model-made. An answer is useful if it has 80% of the exact answer's first 20
 rows, and each column's median error over those is within 10%. The load replaces the tables pages, links and requests.
-With --tally it also counts what verdict.py judges: the figures that miss max_error, and the intervals that hold at a fixed rate.
+With --tally it also counts what verdict.py judges: the figures that miss their limit under auto and best, and the intervals that hold at a fixed rate.
 The tables must count as large: start Minitable with gateway.free_scan_bytes=1kB and gateway.max_scan_tablets=16.
 """
 import argparse
@@ -35,6 +35,8 @@ ROLE = "crawl_analyst"
 SAMPLED_BY = {"pages": "host", "links": "src", "requests": "page"}
 OUTCOMES = ["useful", "far off", "refused", "unsupported", "error"]
 MAX_ERROR = 0.05
+ROUGHEST = 0.25
+AUTOMATIC = ["auto", "best"]
 
 
 class Question(NamedTuple):
@@ -148,15 +150,17 @@ def figure_columns(question: Question, exact: Rows) -> list[str]:
     return [column for column in exact[0] if column not in question.key and any(isinstance(row[column], float) for row in exact)] if exact else []
 
 
-def count_misses(question: Question, exact: Rows, answer: Rows, has_allowance: bool, tally: Counter[str]) -> None:
-    """A figure's limit is max_error of its size. With the allowance, that size is at least that of its column's least leader."""
+def count_misses(question: Question, exact: Rows, answer: Rows, has_allowance: bool, own_limit: float, tally: Counter[str]) -> None:
+    """A figure's limit is that share of its own size. With the allowance, it is at least max_error of its column's least leader."""
     for column in figure_columns(question, exact):
         sizes = sorted((abs(size) for row in exact if isinstance(size := row[column], float)), reverse=True)
         least = min(size for size in sizes[:3] if size >= sizes[0] / 5) if has_allowance else 0
         for row, other in paired(question, exact, answer):
             if isinstance(true := row[column], float) and isinstance(given := other[column], float):
                 tally["figures"] += 1
-                tally["figures off"] += not abs(given - true) <= MAX_ERROR * max(abs(true), least)
+                tally["figures off"] += not abs(given - true) <= max(own_limit * abs(true), MAX_ERROR * least)
+            elif isinstance(true, float):
+                tally["blank"] += 1
 
 
 def count_intervals(analyst: Connection, question: Question, exact: Rows, tally: Counter[str]) -> None:
@@ -200,7 +204,7 @@ def classify(error: psycopg.Error, question: Question, admin: Connection) -> str
     return "unsupported" if (error.sqlstate or "").startswith("42") else "error"
 
 
-def ask(analyst: Connection, admin: Connection, question: Question, exact: Rows, tally: Counter[str]) -> str:
+def ask(analyst: Connection, admin: Connection, rate: str, question: Question, exact: Rows, tally: Counter[str]) -> str:
     samples: list[str] = []
     notices: list[str] = []
 
@@ -215,7 +219,9 @@ def ask(analyst: Connection, admin: Connection, question: Question, exact: Rows,
         seconds = time.monotonic() - start
         outcome, detail = judge(question, exact, answer)
         if set(samples) - {"off"}:
-            count_misses(question, exact, answer, any(notice.startswith("only the leading figures") for notice in notices), tally)
+            is_rough = any(notice.startswith("no sample meets") for notice in notices)
+            has_allowance = is_rough or any(notice.startswith("only the leading figures") for notice in notices)
+            count_misses(question, exact, answer, has_allowance, ROUGHEST if is_rough and rate == "best" else MAX_ERROR, tally)
     except psycopg.Error as error:
         seconds = time.monotonic() - start
         outcome, detail = classify(error, question, admin), f"{error.sqlstate} {str(error).splitlines()[0]}"
@@ -233,8 +239,8 @@ def ask_all(admin: Connection, address: str, rate: str, questions: list[Question
     for question, exact in zip(questions, answers):
         if analyst.closed:
             analyst = connect_analyst(admin, address, rate)
-        totals[question.kind][ask(analyst, admin, question, exact, tally)] += 1
-        if rate != "auto":
+        totals[question.kind][ask(analyst, admin, rate, question, exact, tally)] += 1
+        if rate not in AUTOMATIC:
             count_intervals(analyst, question, exact, tally)
     print(f"\n{rate:12}" + "".join(f"{outcome:>13}" for outcome in OUTCOMES))
     for kind, counts in (totals | {"total": tally}).items():
@@ -249,7 +255,7 @@ def main() -> None:
     parser.add_argument("--pages", type=int, default=3_000_000, help="about how many to load (default %(default)s)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--salt", type=int, default=0, choices=range(26), metavar="0..25", help="each gives another draw of the hash")
-    parser.add_argument("--tally", type=Path, help="ask at the first of the rates too, and write the counts of both rounds here")
+    parser.add_argument("--tally", type=Path, help="ask at the first of the rates too, and write the counts of all the rounds here")
     parser.add_argument("--rates", default="10%,1%,0.1%", help="of the samples that the load makes (default %(default)s)")
     parser.add_argument("--no-sites", action="store_true", help="load host as a plain column, and make only samples of rows")
     parser.add_argument("--skip-load", action="store_true", help="use the tables and samples that are there")
@@ -266,7 +272,7 @@ def main() -> None:
         print(f"The load took {time.monotonic() - start:.0f} s", file=sys.stderr)
     answers = exact_answers(postgres, admin, questions, options.answers)
 
-    tallies = {"auto": ask_all(admin, options.minitable, "auto", questions, answers)}
+    tallies = {rate: ask_all(admin, options.minitable, rate, questions, answers) for rate in AUTOMATIC}
     if options.tally:
         tallies["fixed"] = ask_all(admin, options.minitable, options.rates.split(",")[0], questions, answers)
         options.tally.write_text(json.dumps(tallies))

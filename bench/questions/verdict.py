@@ -13,23 +13,27 @@ LEAST_HELD = 0.93
 
 
 def main(files: list[str]) -> int:
-    auto: Counter[str] = Counter()
-    fixed: Counter[str] = Counter()
+    totals: dict[str, Counter[str]] = {rate: Counter() for rate in ("auto", "best", "fixed")}
     for file in files:
-        tallies = json.loads(Path(file).read_text())
-        auto.update(tallies["auto"])
-        fixed.update(tallies["fixed"])
+        for rate, tally in json.loads(Path(file).read_text()).items():
+            totals[rate].update(tally)
     outcomes = ["useful", "far off", "refused", "unsupported", "error"]
-    for name, tally in ("auto", auto), ("fixed rate", fixed):
-        print(f"{name}, mean of {len(files)} draws: " + ", ".join(f"{tally[outcome] / len(files):.1f} {outcome}" for outcome in outcomes))
-    far_off = auto["far off"] / sum(auto[outcome] for outcome in outcomes)
-    figures_off = auto["figures off"] / auto["figures"]
-    held = fixed["intervals held"] / fixed["intervals"]
-    errors = auto["error"] + fixed["error"]
-    checks = [
-        (far_off <= MOST_FAR_OFF, f"auto's answers that are far off: {far_off:.1%}, at most {MOST_FAR_OFF:.1%}"),
-        (figures_off <= MOST_FIGURES_OFF, f"its {auto['figures']} figures that miss their limit: {figures_off:.1%}, at most {MOST_FIGURES_OFF:.1%}"),
-        (held >= LEAST_HELD, f"{fixed['intervals']} intervals that hold: {held:.1%}, at least {LEAST_HELD:.1%}"),
+    for rate, tally in totals.items():
+        print(f"{rate}, mean of {len(files)} draws: " + ", ".join(f"{tally[outcome] / len(files):.1f} {outcome}" for outcome in outcomes))
+    checks = []
+    for rate in "auto", "best":
+        tally = totals[rate]
+        far_off = tally["far off"] / sum(tally[outcome] for outcome in outcomes)
+        figures_off = tally["figures off"] / tally["figures"]
+        checks += [
+            (far_off <= MOST_FAR_OFF, f"{rate}'s answers that are far off: {far_off:.1%}, at most {MOST_FAR_OFF:.1%}"),
+            (figures_off <= MOST_FIGURES_OFF,
+             f"its {tally['figures']} figures, beside {tally['blank']} blanks, that miss their limit: {figures_off:.1%}, at most {MOST_FIGURES_OFF:.1%}"),
+        ]
+    held = totals["fixed"]["intervals held"] / totals["fixed"]["intervals"]
+    errors = sum(tally["error"] for tally in totals.values())
+    checks += [
+        (held >= LEAST_HELD, f"{totals['fixed']['intervals']} intervals that hold: {held:.1%}, at least {LEAST_HELD:.1%}"),
         (errors == 0, f"errors that are no refusals: {errors}"),
     ]
     for passes, line in checks:

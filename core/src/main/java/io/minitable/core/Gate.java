@@ -32,6 +32,9 @@ public enum Gate {
     /** Tablet servers tell each other of their delays, and elect against one that is late. */
     LATE_LEADERS(6),
 
+    /** {@code minitable.sample = 'best'} as a role's setting, {@code minitable_rate} and {@code minitable_error}. */
+    ROUGH_ANSWERS(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

@@ -36,6 +36,7 @@ import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -48,8 +49,10 @@ import java.util.stream.Stream;
  * <pre>
  * Project[pretty(s)](Aggregation[s])  →  Project[pretty(s), v, m](Project[s, v = s, m = greatest(high(s) - s, s - low(s))](Aggregation[s]))
  * </pre>
+ *
+ * @param standIns the column of the query for which each added aggregate is measured, as an estimate is for its bound
  */
-record AddGauges(Figures figures, Variables variables) {
+record AddGauges(Figures figures, Variables variables, Map<Scalar, Scalar> standIns) {
     private static final Scalar INFINITY = Numbers.real(Double.POSITIVE_INFINITY);
 
     /** Stands for a sum of no sampled value. Zero could give it the margin of a figure that is not shown. */
@@ -152,7 +155,7 @@ record AddGauges(Figures figures, Variables variables) {
         List<Binding> widest = new ArrayList<>();
         for (Gauge gauge : own.gauges) {
             widest.add(variables.bind("margin", UnlistedGroups.ofRivals(gauge.margin())));
-            gauges.add(new Gauge(gauge.value(), widest.getLast().variable(), gauge.isTotal()));
+            gauges.add(new Gauge(gauge.figure(), gauge.value(), widest.getLast().variable(), gauge.isTotal()));
         }
         return widest.isEmpty() ? input : new Gauged(new Windowing(own.rows, widest), gauges);
     }
@@ -220,7 +223,8 @@ record AddGauges(Figures figures, Variables variables) {
             boolean isTotal = figures.isTotal(figure.value()) && Numbers.isNumber(value.type());
             Scalar margin = marginOf(figure.value(), isTotal ? Reals.call("coalesce", value, NEARLY_NOTHING) : value);
             margins.add(variables.bind("margin", figure.whereShown(margin, Reals.ZERO)));
-            gauges.add(new Gauge(value, margins.getLast().variable(), isTotal));
+            Scalar shown = standIns.getOrDefault(figure.value(), figure.value());
+            gauges.add(new Gauge(shown, value, margins.getLast().variable(), isTotal));
         }
         return new Gauged(with(with(input.rows, values), margins), gauges);
     }
@@ -243,10 +247,7 @@ record AddGauges(Figures figures, Variables variables) {
     }
 
     private static Scalar longerSide(Scalar low, Scalar value, Scalar high) {
-        return Reals.call(
-                "greatest",
-                Reals.call("coalesce", Reals.minus(value, low), INFINITY),
-                Reals.call("coalesce", Reals.minus(high, value), INFINITY));
+        return Reals.call("coalesce", Formula.MARGIN.call(Side.HIGH, Reals.ONE, List.of(low, value, high)), INFINITY);
     }
 
     private Gauged joined(Join join, Set<Variable> wanted) {
@@ -343,24 +344,27 @@ record AddGauges(Figures figures, Variables variables) {
             Gauged operands = passesValuesOn ? operandsOf(function, rows) : null;
             if (operands != null && hasSingleNumbers(operands)) {
                 rows = operands.rows;
-                operands.gauges.forEach(gauge -> gauges.add(passedOn(gauge, fold.value(), all, margins)));
+                operands.gauges.forEach(gauge ->
+                        gauges.add(passedOn(gauge, fold.value(), all, margins).of(fold.variable())));
             } else if (!Percentiles.separately(function).isEmpty()) {
                 for (Aggregate percentile : Percentiles.separately(function.withSide(Side.ESTIMATE))) {
-                    all.add(variables.bind("percentile", percentile));
-                    figures.define(all.getLast());
-                    bounded.add(all.getLast().variable());
+                    bounded.add(standIn(fold, percentile, all));
                 }
             } else if (function.side() == Side.ESTIMATE) {
                 bounded.add(fold.variable());
             } else {
                 // A bound is as good as its estimate.
-                all.add(variables.bind(
-                        "estimate", Aggregates.inPlaceOf(fold.value(), function.withSide(Side.ESTIMATE))));
-                figures.define(all.getLast());
-                bounded.add(all.getLast().variable());
+                bounded.add(standIn(fold, Aggregates.inPlaceOf(fold.value(), function.withSide(Side.ESTIMATE)), all));
             }
         }
         return measuredColumns(new Gauged(with(operator.apply(rows, all), margins), gauges), bounded);
+    }
+
+    private Variable standIn(Binding fold, Scalar measured, List<Binding> folds) {
+        folds.add(variables.bind("estimate", measured));
+        figures.define(folds.getLast());
+        standIns.put(folds.getLast().variable(), fold.variable());
+        return folds.getLast().variable();
     }
 
     /** The least rank of some groups only labels them. */
@@ -397,7 +401,7 @@ record AddGauges(Figures figures, Variables variables) {
         Variable low = extreme.apply(Reals.minus(gauge.value(), gauge.margin()));
         Variable high = extreme.apply(Reals.plus(gauge.value(), gauge.margin()));
         margins.add(variables.bind("margin", longerSide(low, value, high)));
-        return new Gauge(value, margins.getLast().variable(), gauge.isTotal());
+        return new Gauge(gauge.figure(), value, margins.getLast().variable(), gauge.isTotal());
     }
 
     private static Aggregate twinOf(Aggregate function, Scalar operand) {
@@ -424,7 +428,7 @@ record AddGauges(Figures figures, Variables variables) {
         Binding value = variables.bind("figure", carrier.apply(gauge.value()));
         Binding margin = variables.bind("margin", carrier.apply(gauge.margin()));
         bindings.addAll(List.of(value, margin));
-        return new Gauge(value.variable(), margin.variable(), gauge.isTotal());
+        return new Gauge(gauge.figure(), value.variable(), margin.variable(), gauge.isTotal());
     }
 
     private static Relation with(Relation rows, List<Binding> more) {

@@ -85,11 +85,12 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     }
 
     private Scalar ofFinite(Aggregate aggregate, boolean areRowsIndependent) {
-        Scalar open = new Constant(null, aggregate.type());
+        Scalar open = MissingIntervals.bound(aggregate.type());
+        Scalar none = new Constant(null, aggregate.type());
         boolean isLow = aggregate.side() == Side.LOW;
         return switch (aggregate.name()) {
-            case "min", "bool_and", "every" -> isLow ? open : aggregates.add(aggregate.withSide(Side.ESTIMATE));
-            case "max", "bool_or" -> isLow ? aggregates.add(aggregate.withSide(Side.ESTIMATE)) : open;
+            case "min", "bool_and", "every" -> isLow ? none : aggregates.add(aggregate.withSide(Side.ESTIMATE));
+            case "max", "bool_or" -> isLow ? aggregates.add(aggregate.withSide(Side.ESTIMATE)) : none;
             case String _ when !areRowsIndependent -> open;
             case "count" -> aggregate.distinct() ? distinct(aggregate) : count(aggregate);
             case "sum" ->
@@ -174,8 +175,10 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
 
             Growth.Reach ofOneRow =
                     ofRow.columns().isEmpty() ? Growth.Reach.NONE : isLow ? ofRow.below() : ofRow.above();
-            if (!hasTails(ofRow) || ofOneRow == Growth.Reach.UNKNOWN) {
+            if (!hasTails(ofRow) || (ofOneRow == Growth.Reach.UNKNOWN && isSum)) {
                 return withoutTail(aggregate);
+            } else if (ofOneRow == Growth.Reach.UNKNOWN) {
+                return untracked(aggregate);
             } else if (ofOneRow == Growth.Reach.KNOWN) {
                 own.add(groupTail(aggregate, extreme, isSum, false));
                 hiddenInRows = surveyOfRows.map(survey -> hidden(survey, aggregate.side(), extreme));
@@ -206,7 +209,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     private Scalar withinLimit(Aggregate aggregate, Formula formula) {
         Scalar limit = scaling.kinds().limits().of(aggregate.arguments().getFirst(), aggregate.side());
         if (Scalars.isNull(limit)) {
-            return withoutTail(aggregate);
+            return untracked(aggregate);
         }
         boolean isSum = formula != Formula.AVERAGE;
         Sampled values = sampled(aggregate);
@@ -349,6 +352,11 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     private Scalar withoutTail(Aggregate bound) {
         scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
         return new Constant(null, bound.type());
+    }
+
+    private Scalar untracked(Aggregate bound) {
+        scaling.note(Caveat.UNKNOWN_TAIL);
+        return scaling.missingIntervals().untrackedBound(bound);
     }
 
     private static Scalar signOf(Side side) {

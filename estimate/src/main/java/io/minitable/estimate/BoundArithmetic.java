@@ -128,7 +128,7 @@ final class BoundArithmetic {
                 isChosenByEstimate |= terms.isEstimate(argument) || terms.dependsOnMissingGroups(argument);
             } else {
                 boolean isFiller = isChosenByEstimate && !terms.isEstimate(argument);
-                arguments.set(i, isFiller ? Term.open(argument).side(side) : boundOf(side, argument));
+                arguments.set(i, isFiller ? new Constant(null, argument.type()) : boundOf(side, argument));
             }
         }
         return new Call(choice.name(), arguments, choice.type());

@@ -2,6 +2,7 @@ package io.minitable.estimate;
 
 import io.minitable.core.Rate;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -28,6 +29,8 @@ import java.util.Optional;
 public final class BoundExpressions {
     private static final Map<String, Side> SIDES = Map.of("minitable_low", Side.LOW, "minitable_high", Side.HIGH);
 
+    static final String ERROR = "minitable_error";
+
     private final Variables variables;
     private final Rate rate;
     private final EstimatedColumns estimated;
@@ -42,7 +45,8 @@ public final class BoundExpressions {
     }
 
     /** With all the rows, every value is its own bound. */
-    public static Relation apply(Relation written, Variables variables, Rate rate) {
+    public static Relation apply(Relation asked, Variables variables, Rate rate) {
+        Relation written = Trees.replaceIfAny(asked, BoundExpressions::errorByBounds);
         Relation query = rate.isWhole()
                 ? written
                 : Trees.rewrite(written, operator -> withSumsOfGroupsApart(operator, variables));
@@ -55,6 +59,19 @@ public final class BoundExpressions {
         Relation _ = new BoundExpressions(variables, rate, trial).rewrite(trial.query());
         var shared = new SharedBounds(query, trial.askedOfSharedTables()::contains, variables);
         return new BoundExpressions(variables, rate, shared).rewrite(shared.query());
+    }
+
+    private static Scalar errorByBounds(Scalar part) {
+        if (!Logic.isCall(part, ERROR)) {
+            return part;
+        }
+        Scalar value = part.children().getFirst();
+        return Formula.ERROR.call(Side.HIGH, Reals.ONE, List.of(call(Side.LOW, value), value, call(Side.HIGH, value)));
+    }
+
+    /** Whether it asks for a bound, or for the relative error. */
+    static boolean tellsError(Scalar scalar) {
+        return sideOf(scalar).isPresent() || Logic.isCall(scalar, ERROR);
     }
 
     /** The binder takes the bound of any aggregate for an aggregate. That of a {@link SumOfGroups} comes from elsewhere. */

@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
  * @param mayLackRows whether the source may give rows that the sample does not
  * @param anyRowsWanted how many rows it must give, if {@linkplain PartialAnswers#anyRowsWanted any so many} will do
  * @param estimatedColumns the positions of the columns that have a sampling error, unlike keys, ranks and the sample's own extremes
+ * @param labelColumns the positions of those that are no estimates, and so tell its rows apart
+ * @param byHalves those whose intervals come from halves of the sample
  * @param listsBareTotals whether it lists groups with scaled totals and no bounds, which {@link LoneGroups} must not mostly be, and no probe sees to that
  * @param seriesLabels the columns that tell its series apart, if its groups are spans of time
  * @param keySurveys what may be asked of the tables if it lists a few lone groups with such totals
@@ -46,6 +48,8 @@ public record Estimates(
         boolean mayLackRows,
         OptionalLong anyRowsWanted,
         Set<Integer> estimatedColumns,
+        List<Integer> labelColumns,
+        MissingIntervals.Columns byHalves,
         boolean listsBareTotals,
         Optional<List<Integer>> seriesLabels,
         List<KeySurvey> keySurveys,
@@ -64,21 +68,21 @@ public record Estimates(
             Rate rate,
             Predicate<Scan> isSampled,
             Findings findings,
-            boolean isGauged) {
+            Scrutiny scrutiny) {
         try {
-            return rewrite(query, variables, rate, isSampled, findings, isGauged);
+            return rewrite(query, variables, rate, isSampled, findings, scrutiny);
         } catch (Unsettled refusal) {
             if (!rate.isWhole()) {
                 throw refusal;
             }
-            return rewrite(query, variables, rate, _ -> false, findings, isGauged);
+            return rewrite(query, variables, rate, _ -> false, findings, scrutiny);
         }
     }
 
     /** The same for a query that is not {@linkplain GaugedQuery gauged}. */
     public static Estimates of(
             Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled, Findings findings) {
-        return of(query, variables, rate, isSampled, findings, false);
+        return of(query, variables, rate, isSampled, findings, Scrutiny.FIXED_RATE);
     }
 
     /** All that bears on the answer, apart from the relation. Two rewritings can be compared by it. */
@@ -88,6 +92,8 @@ public record Estimates(
                 mayLackRows,
                 anyRowsWanted,
                 estimatedColumns,
+                labelColumns,
+                byHalves,
                 listsBareTotals,
                 seriesLabels,
                 keySurveys,
@@ -108,8 +114,8 @@ public record Estimates(
             Rate rate,
             Predicate<Scan> isSampled,
             Findings findings,
-            boolean isGauged) {
-        var inquiry = new Inquiry(query, findings, isSampled, isGauged);
+            Scrutiny scrutiny) {
+        var inquiry = new Inquiry(query, findings, isSampled, scrutiny != Scrutiny.FIXED_RATE);
         var scaling = new Scaling(variables, rate, inquiry, true);
         Lineage result = new Estimator(scaling, isSampled).visit(query);
         if (scaling.wouldRoundTwice()) {
@@ -118,12 +124,18 @@ public record Estimates(
             result = result.with(rounded(result.relation(), variables));
         }
         Relation listed = listed(result, query.columns(), scaling);
-        PartialAnswers.checkLists(query, result, scaling);
+        PartialAnswers.checkLists(query, result, scaling, scrutiny == Scrutiny.BEST);
         Relation supported = new Support(scaling)
                 .addedTo(
                         new Extrapolation(variables).apply(listed),
                         query.columns().size());
-        Relation relation = DeferChecks.apply(scaling.borrowed().supplied(Probe.pruned(supported)));
+        List<Integer> estimated =
+                positionsOf(result, query, kind -> kind.isEstimate() && !kind.isPlace() && !kind.isExtreme());
+        MissingIntervals.Columns byHalves = scrutiny == Scrutiny.BEST && scaling.isJudged()
+                ? scaling.missingIntervals().among(estimated, supported)
+                : MissingIntervals.Columns.NONE;
+        Relation probed = MissingIntervals.probed(MissingIntervals.opened(supported), byHalves, result, scaling);
+        Relation relation = DeferChecks.apply(scaling.borrowed().supplied(Probe.pruned(probed)));
         Set<Scan> split = Probe.allIn(relation).stream()
                 .filter(Probe::comparesHalves)
                 .flatMap(probe -> Trees.scans(probe.rows()).stream())
@@ -135,7 +147,9 @@ public record Estimates(
                 result.support() != null,
                 result.shape() != Shape.COMPLETE,
                 PartialAnswers.anyRowsWanted(query),
-                estimatedColumns(result, query.columns()),
+                Set.copyOf(estimated),
+                positionsOf(result, query, kind -> !kind.isEstimate()),
+                byHalves,
                 scaling.hasBareTotals(result) && !LoneGroups.areProbed(result),
                 LoneGroups.seriesLabels(result, query.columns().size(), scaling),
                 scaling.groupingOf(result)
@@ -149,14 +163,12 @@ public record Estimates(
                 scaling.sampledTogether());
     }
 
-    private static Set<Integer> estimatedColumns(Lineage result, List<Variable> columns) {
+    private static List<Integer> positionsOf(Lineage result, Relation query, Predicate<Kind> test) {
+        List<Variable> columns = query.columns();
         return IntStream.range(0, columns.size())
-                .filter(i -> {
-                    Kind kind = result.meaningOf(columns.get(i)).kind();
-                    return kind.isEstimate() && !kind.isPlace() && !kind.isExtreme();
-                })
+                .filter(i -> test.test(result.meaningOf(columns.get(i)).kind()))
                 .boxed()
-                .collect(Collectors.toSet());
+                .toList();
     }
 
     /**
@@ -194,9 +206,14 @@ public record Estimates(
                 || (result.shape().isGroups()
                         && keys.isEmpty()
                         && !columns.stream().allMatch(scaling::isUniform));
-        Relation probed = isStatistic && Probe.hasUntested(rows, Variant::isDoubt, _ -> false)
-                ? GroupAggregates.probed(Probe.Test.STABLE_VALUES, rows, keys, values)
-                : rows;
+        Relation probed = rows;
+        if (isStatistic && Probe.hasUntested(rows, Variant::isDoubt, _ -> false)) {
+            var dependencies = new Dependencies(rows);
+            values.keySet()
+                    .removeIf(column -> dependencies.of(List.of(column), _ -> false).stream()
+                            .anyMatch(Formula::isWidth));
+            probed = GroupAggregates.probed(Probe.Test.STABLE_VALUES, rows, keys, values);
+        }
         boolean isSuspect = Probe.hasUntested(rows, isStatistic ? Variant::isDoubt : Variant::isSuspect, _ -> false);
         return isSuspect
                 ? Probe.of(Probe.Test.STABLE_LISTING, probed, keys, List.of(Scalars.integer(1)), List.of())

@@ -110,6 +110,11 @@ final class Figures {
         return Optional.ofNullable(definitions.get(column));
     }
 
+    /** Whether it is the column of an aggregate's bound. */
+    boolean isBound(Scalar column) {
+        return definitions.get(column) instanceof Aggregate aggregate && aggregate.side() != Scalar.Side.ESTIMATE;
+    }
+
     /** Whether the aggregate gives the value of one of its rows. */
     static boolean picksFromGroup(String aggregate) {
         return RowAggregates.EXTREMES.contains(aggregate) || aggregate.equals("any_value");
@@ -195,9 +200,7 @@ final class Figures {
             case "*" -> arguments.stream().anyMatch(Figures::isConstant);
             case "/" -> isConstant(arguments.getLast());
             case String name ->
-                FILLING.contains(name)
-                        || BoundArithmetic.ROUNDING.contains(name)
-                        || BoundExpressions.sideOf(call).isPresent();
+                FILLING.contains(name) || BoundArithmetic.ROUNDING.contains(name) || BoundExpressions.tellsError(call);
         };
     }
 

@@ -44,6 +44,10 @@ public enum Formula {
     OPENED(inputs -> inputs[2] > 0
             ? new Bounds(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY)
             : new Bounds(inputs[1], inputs[1])),
+    /** Of a low bound, an estimate and a high bound: how far the longer side reaches. */
+    MARGIN(inputs -> new Bounds(0, margin(inputs))),
+    /** The same as a share of the estimate. */
+    ERROR(inputs -> new Bounds(0, margin(inputs) == 0 ? 0 : margin(inputs) / Math.abs(inputs[2]))),
     HIDDEN(inputs -> new Bounds(
             0, TableTail.of(Arrays.copyOfRange(inputs, 2, inputs.length)).hiddenBeyond(inputs[1], inputs[0]))),
     SUBTOTAL(inputs -> new Subtotal(inputs[0], inputs[1], inputs[2], inputs[3], inputs[4]).bounds()),
@@ -102,6 +106,11 @@ public enum Formula {
         return scalar instanceof Call call && call.name().equals(DISTINCT.nameOf(Side.ESTIMATE));
     }
 
+    /** Whether it gives the width of an interval, which is meant to depend on the rate. */
+    static boolean isWidth(Scalar scalar) {
+        return Logic.isCall(scalar, MARGIN.nameOf(Side.HIGH)) || Logic.isCall(scalar, ERROR.nameOf(Side.HIGH));
+    }
+
     /** A {@code double precision}, which is NULL for an open side. */
     Scalar call(Side side, Scalar fraction, List<Scalar> inputs) {
         List<Scalar> arguments =
@@ -121,6 +130,10 @@ public enum Formula {
 
     private String nameOf(Side side) {
         return (PREFIX + name() + "_" + side).toLowerCase(Locale.ROOT);
+    }
+
+    private static double margin(double[] inputs) {
+        return Math.max(inputs[2] - inputs[1], inputs[3] - inputs[2]);
     }
 
     private static Amounts amounts(double[] inputs) {

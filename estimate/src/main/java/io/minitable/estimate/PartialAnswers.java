@@ -76,9 +76,12 @@ public final class PartialAnswers {
         });
     }
 
-    /** Refuses a query that lists sampled rows or values. */
-    static void checkLists(Relation query, Lineage result, Scaling scaling) {
-        boolean isList = result.shape().isRows() || (result.shape() != Shape.COMPLETE && passesRows(query, scaling));
+    /** Refuses a query that lists sampled rows or values. Where it may list values, they count as groups, as those of a breakdown do. */
+    static void checkLists(Relation query, Lineage result, Scaling scaling, boolean mayListValues) {
+        boolean isList = result.shape().isRows()
+                || (result.shape() != Shape.COMPLETE
+                        && passesRows(
+                                query, scaling, mayListValues && result.shape().isGroups()));
         if (scaling.isJudged()
                 && !asksForNoRows(query)
                 && ((isList && anyRowsWanted(query).isEmpty()) || !Collections.disjoint(scaling.caveats(), OF_LISTS))) {
@@ -87,11 +90,11 @@ public final class PartialAnswers {
     }
 
     /** Whether sampled rows come out without having been aggregated. */
-    private static boolean passesRows(Relation rows, Scaling scaling) {
+    private static boolean passesRows(Relation rows, Scaling scaling, boolean mayListValues) {
         return switch (rows) {
             case Scan scan -> scaling.inquiry().isSampled(scan);
-            case Aggregation groups when !groups.aggregates().isEmpty() -> false;
-            default -> rows.inputs().stream().anyMatch(input -> passesRows(input, scaling));
+            case Aggregation groups when mayListValues || !groups.aggregates().isEmpty() -> false;
+            default -> rows.inputs().stream().anyMatch(input -> passesRows(input, scaling, mayListValues));
         };
     }
 

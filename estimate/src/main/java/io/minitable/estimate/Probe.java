@@ -76,6 +76,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         EARNED_PLACES,
         /** The same, for figures whose noise no sums tell. */
         EARNED_PLACES_IN_HALVES(Variant.FIRST_HALF, Variant.SECOND_HALF),
+        /** No test: the answer's figures are measured in the halves, for their {@link MissingIntervals}. */
+        SPREAD(Variant.FIRST_HALF, Variant.SECOND_HALF),
         /** The groups do not nearly all have one sampled key. */
         SEVERAL_KEYS,
         /** No group that the sample lacks could take the place of one of these. */
@@ -181,6 +183,10 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return test == Test.FILLED || test == Test.FILLED_IF_TESTED;
     }
 
+    public boolean measuresSpread() {
+        return test == Test.SPREAD;
+    }
+
     boolean judgesPlaces() {
         return test == Test.EARNED_PLACES || test == Test.EARNED_PLACES_IN_HALVES;
     }
@@ -196,7 +202,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
 
     /** Whether it reads halves only for the noise of each group. It needs their markers, but does not test stability. */
     private boolean measuresNoiseAlone() {
-        return test == Test.PASSERS_STAND_OUT_IN_HALVES || test == Test.EARNED_PLACES_IN_HALVES;
+        return test == Test.PASSERS_STAND_OUT_IN_HALVES || test == Test.EARNED_PLACES_IN_HALVES || measuresSpread();
     }
 
     /** Takes out the probes that count only under a test of stability, where there is none above them. */
@@ -208,7 +214,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return probe.isPresent()
                         && !probe.get().measuresNoiseAlone()
                         && !probe.get().test.others.isEmpty()
-                ? relation
+                ? pruned(relation)
                 : Trees.mapChildren(relation, Probe::withoutConditionalTests);
     }
 
@@ -246,6 +252,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                     EARNED_PLACES,
                     EARNED_PLACES_IN_HALVES -> "the groups that are picked stand out by more than noise";
             case NO_ABSENT_RIVAL -> "no group that the sample lacks could change the answer";
+            case SPREAD -> "halves of the sample give the intervals that no formula does";
             case ENOUGH_SITES -> "enough sites are sampled";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
@@ -293,6 +300,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 Optional.of(Refusal.CLOSE_RIVALS)
                         .filter(_ -> Rivals.areClose(whole, allHalves.get(), !isConditional()));
             case NO_ABSENT_RIVAL -> Optional.of(Refusal.ABSENT_GROUP).filter(_ -> AbsentGroups.matter(whole));
+            case SPREAD -> Optional.empty();
             case EARNED_PLACES -> TopLists.judge(whole, List.of());
             case EARNED_PLACES_IN_HALVES -> TopLists.judge(whole, allHalves.get());
             case ENOUGH_SITES -> Optional.of(Refusal.FEW_SITES).filter(_ -> whole.total(0) + 1 < ThinGroups.ROWS);
@@ -315,8 +323,9 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         statistics.forEach(statistic -> values.add(variables.bind("statistic", fold("avg", statistic))));
         List<Binding> keys = List.of(variables.bind("bucket", bucket));
         Relation summary = variant.apply(new Aggregation(rows, keys, List.of(), values));
-        // Only a ranking of many partitions has more buckets, and is then judged by those whose hashes come first.
-        return judgesPlaces()
+        // Only a ranking of many partitions, or a long answer, has more buckets. Those whose hashes come first are
+        // judged.
+        return judgesPlaces() || measuresSpread()
                 ? new Limit(
                         new Sort(summary, List.of(new SortKey(keys.getLast().variable(), false, false))),
                         Buckets.COUNT + 1,

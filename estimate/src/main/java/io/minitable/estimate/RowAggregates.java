@@ -123,7 +123,7 @@ final class RowAggregates {
     private Scalar unlessRepeated(Aggregate bound) {
         if (!areCopiesFew()) {
             scaling.note(Caveat.REPEATED_ELEMENTS);
-            return new Constant(null, bound.type());
+            return MissingIntervals.bound(bound.type());
         }
         Scalar copies = Reals.minus(aggregates.add(Aggregates.countRows(null)), draws(null));
         return Numbers.stored(
@@ -222,6 +222,11 @@ final class RowAggregates {
                     Meaning.STATISTIC);
         }
         Variable value = aggregates.add(aggregate);
+        if (addsUpAmounts(aggregate)
+                || !(Set.of("count", "sum", "avg").contains(name)
+                        || Aggregates.quantileOf(aggregate).isPresent())) {
+            scaling.missingIntervals().noteAmounts(aggregate);
+        }
         if (scaling.isBySite(input.relation()) && (addsUpAmounts(aggregate) || !areIndependent())) {
             scaling.note(Caveat.SITE_TOTALS);
         }
@@ -365,7 +370,7 @@ final class RowAggregates {
                             isEstimate
                                     ? scaling.scale("count", aggregates.add(ofKeys))
                                     : repeatSites() && !input.key().isNamedBy(counted)
-                                            ? new Constant(null, count.type())
+                                            ? MissingIntervals.bound(count.type())
                                             : bounds().count(ofKeys),
                             counted,
                             aggregates.add(ofKeys.withSide(Side.ESTIMATE))),

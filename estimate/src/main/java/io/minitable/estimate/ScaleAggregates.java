@@ -246,7 +246,7 @@ final class ScaleAggregates {
             RowAggregates.check(written, reader);
 
             result = written.side() != Side.ESTIMATE && restsOnEstimates(operands)
-                    ? openSide(written)
+                    ? openSide(written, false)
                     : ofRows.estimate(aggregate);
         } else {
             result = isExact && !operands.kind().isEstimate()
@@ -284,8 +284,11 @@ final class ScaleAggregates {
                 && (operands.kind().isEstimate() || hasEstimatedKey || scaling.isPickedByEstimate(input.relation()));
     }
 
-    private static Read openSide(Aggregate bound) {
-        return new Read(new Constant(null, bound.type()), Meaning.STATISTIC);
+    /** Absent groups leave a sum of totals fair. Any other aggregate of groups may be far off for the lack of them, in every half alike. */
+    private static Read openSide(Aggregate bound, boolean mayLackGroups) {
+        return new Read(
+                mayLackGroups ? new Constant(null, bound.type()) : MissingIntervals.bound(bound.type()),
+                Meaning.STATISTIC);
     }
 
     /** An extreme or a distinct count of rows moves with the rate anyway, and a mean of them by chance alone. */
@@ -316,7 +319,9 @@ final class ScaleAggregates {
                     : new Read(Numbers.stored(sumOf(support, aggregate.filter()), SqlType.BIGINT), Meaning.STATISTIC);
         }
         if (aggregate.side() != Side.ESTIMATE && !scaling.rate().isWhole()) {
-            return openSide(aggregate);
+            return openSide(
+                    aggregate,
+                    !ofGroups.isSumOfTotals(written) && scaling.absentGroups().mayBeAmong(input, written.children()));
         }
         Meaning meaning = Meaning.STATISTIC;
         if (ofGroups.isSumOfTotals(written)) {

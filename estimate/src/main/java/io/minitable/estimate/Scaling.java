@@ -48,6 +48,7 @@ final class Scaling {
     private final Set<Variable> uniform = new HashSet<>();
 
     private final NullsInLists nullsInLists = new NullsInLists();
+    private final MissingIntervals missingIntervals = new MissingIntervals();
     private final GroupOrigins origins = new GroupOrigins(this);
     private final Kinds kinds;
     private final Borrowed borrowed;
@@ -84,6 +85,10 @@ final class Scaling {
 
     NullsInLists nullsInLists() {
         return nullsInLists;
+    }
+
+    MissingIntervals missingIntervals() {
+        return missingIntervals;
     }
 
     Borrowed borrowed() {

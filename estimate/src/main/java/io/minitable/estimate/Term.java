@@ -3,7 +3,6 @@ package io.minitable.estimate;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.SqlType;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +39,9 @@ record Term(Scalar value, Scalar low, Scalar high, @Nullable Noise noise) {
         return new Term(value, value, value, null);
     }
 
+    /** An estimate that no formula has bounds for. */
     static Term open(Scalar value) {
-        var open = new Constant(null, value.type());
+        Scalar open = MissingIntervals.bound(value.type());
         return new Term(value, open, open, null);
     }
 

@@ -612,13 +612,22 @@ class AutomaticRateTest {
     @ValueSource(
             strings = {
                 "SELECT tag, count(*) FROM numbers, unnest(ARRAY[1, kind]) tag GROUP BY 1",
-                "SELECT kind, avg(count(*)) OVER (ORDER BY kind ROWS 2 PRECEDING) FROM numbers WHERE kind >= -1 GROUP BY 1",
                 "SELECT kind, avg(count(*)) OVER (ORDER BY kind ROWS 2 PRECEDING) FROM numbers WHERE kind >= 0 AND kind <> 3 GROUP BY 1",
                 "SELECT avg(1000 + weight / (id - 0.99999)) FROM numbers"
             })
     void whatOnlyLooksLikeThatIsNot(String sql) throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
             analyst.assertFails(sql, "0A000", "minitable.sample");
+        }
+    }
+
+    @Test
+    void aMovingAverageIsBlankWhereItsFrameMayLackAGroup() throws SQLException {
+        String moving =
+                "SELECT kind, avg(count(*)) OVER (ORDER BY kind ROWS 2 PRECEDING) FROM numbers WHERE kind >= -1 GROUP BY 1 ORDER BY 1";
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
+            assertThat(analyst.run(moving).stream().map(row -> row.getLast() == null))
+                    .containsExactly(true, true, false, false, false, false, false);
         }
     }
 

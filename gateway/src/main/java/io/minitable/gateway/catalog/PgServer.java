@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
+import io.minitable.core.Sample;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.Setting;
@@ -113,11 +114,11 @@ final class PgServer {
         Set<String> names =
                 new TreeSet<>(List.of(StartupSettings.DATABASE, view.session().database()));
         for (Catalog.Table each : view.catalog().tables()) {
-            each.samples()
-                    .forEach(sample -> names.addAll(List.of(
-                            StartupSettings.AUTO_DATABASE,
-                            StartupSettings.DATABASE + "@"
-                                    + sample.rate().toString().replace("%", "pct"))));
+            for (Sample sample : each.samples()) {
+                names.addAll(StartupSettings.AUTOMATIC_DATABASES);
+                names.add(StartupSettings.DATABASE + "@"
+                        + sample.rate().toString().replace("%", "pct"));
+            }
         }
         AtomicLong oids = new AtomicLong(FIRST_DATABASE_OID);
         return Rows.map(names, name -> row(oids.getAndIncrement(), name));

@@ -45,7 +45,7 @@ record Ceilings(Map<String, String> byName) {
                 isLonger(Durations.parse(value), Durations.parse(ceiling));
             case KnownSettings.ALLOW_LARGE_SCANS -> ceiling.equals("off") && value.equals("on");
             case KnownSettings.SAMPLE ->
-                !value.equals(KnownSettings.AUTO)
+                !KnownSettings.isAutomatic(value)
                         && KnownSettings.rateOf(ceiling)
                                 .filter(most ->
                                         value.equals("off") || Rate.parse(value).compareTo(most) > 0)

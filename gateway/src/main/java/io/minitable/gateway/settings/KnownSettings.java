@@ -32,6 +32,7 @@ public final class KnownSettings {
     public static final String REPLACE = "replace";
     static final String DATE_STYLE = "ISO, MDY";
     static final String AUTO = "auto";
+    public static final String BEST = "best";
     static final String MAX_ERROR = "minitable.max_error";
     static final String MAX_STALENESS = "minitable.max_staleness";
     static final String ON_STALE = "minitable.on_stale";
@@ -163,9 +164,14 @@ public final class KnownSettings {
         return rateOf(word).map(Rate::toString).orElse(word);
     }
 
+    /** Whether this value of {@code minitable.sample} leaves the choice of a sample to the gateway. */
+    static boolean isAutomatic(String sample) {
+        return sample.equals(AUTO) || sample.equals(BEST);
+    }
+
     /** Empty for the values of {@code minitable.sample} that are words. */
     static Optional<Rate> rateOf(String sample) {
-        return sample.equals("off") || sample.equals(AUTO) ? Optional.empty() : Optional.of(Rate.parse(sample));
+        return sample.equals("off") || isAutomatic(sample) ? Optional.empty() : Optional.of(Rate.parse(sample));
     }
 
     private static String maxError(String value) {

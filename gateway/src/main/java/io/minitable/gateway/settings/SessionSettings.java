@@ -284,7 +284,7 @@ public final class SessionSettings {
     private Parsed parsed() {
         if (parsed == null) {
             String sample = get(KnownSettings.SAMPLE);
-            boolean isAuto = sample.equals(KnownSettings.AUTO);
+            boolean isAuto = KnownSettings.isAutomatic(sample);
             ReadSettings reads = new ReadSettings(
                     isAuto
                             ? ReadSettings.Auto.STAND_IN
@@ -297,7 +297,8 @@ public final class SessionSettings {
                     isAuto
                             ? new ReadSettings.Auto(
                                     Rate.parse(get(KnownSettings.MAX_ERROR)),
-                                    ceilings.onSample().orElse(null))
+                                    ceilings.onSample().orElse(null),
+                                    sample.equals(KnownSettings.BEST))
                             : null);
             parsed = new Parsed(
                     TimeZones.parse(get(KnownSettings.TIME_ZONE)),

@@ -3,6 +3,7 @@ package io.minitable.gateway.settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.SqlRole;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -12,9 +13,10 @@ import java.util.regex.Pattern;
 public final class StartupSettings {
     public static final String DATABASE = "minitable";
 
-    public static final String AUTO_DATABASE = DATABASE + "@" + KnownSettings.AUTO;
+    public static final List<String> AUTOMATIC_DATABASES =
+            List.of(DATABASE + "@" + KnownSettings.AUTO, DATABASE + "@" + KnownSettings.BEST);
 
-    private static final Pattern DATABASE_NAME = Pattern.compile(DATABASE + "(?:@([0-9.]{1,30})pct|@auto)?");
+    private static final Pattern DATABASE_NAME = Pattern.compile(DATABASE + "(?:@([0-9.]{1,30})pct|@(auto|best))?");
     private static final Pattern WORD = Pattern.compile("(?:\\\\.|[^\\s\\\\])++");
     private static final Pattern OPTION = Pattern.compile("(?s)(?:-c|--)([^=]+)=(.*)");
     private static final Set<String> NOT_SETTINGS = Set.of("user", "database", "options");
@@ -28,12 +30,12 @@ public final class StartupSettings {
             throw new SqlState("3D000")
                     .error(
                             "database \"" + database + "\" does not exist",
-                            "Connect to minitable, or to minitable@auto or a name such as minitable@0.1pct for estimates from a sample.");
+                            "Connect to minitable, or to minitable@best, minitable@auto or a name such as minitable@0.1pct for estimates from a sample.");
         }
         if (name.group(1) != null) {
             settings.setInitial(KnownSettings.SAMPLE, name.group(1) + "%");
-        } else if (database.equals(AUTO_DATABASE)) {
-            settings.setInitial(KnownSettings.SAMPLE, KnownSettings.AUTO);
+        } else if (name.group(2) != null) {
+            settings.setInitial(KnownSettings.SAMPLE, name.group(2));
         }
         readOptions(parameters.getOrDefault("options", ""), settings);
         parameters.forEach((setting, value) -> {

@@ -11,16 +11,19 @@ import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Rows;
 import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +34,12 @@ final class Answer implements QueryResult {
     private static final long BYTES_AHEAD = 16 << 20;
 
     /** With fewer sampled rows than this, even a count is uncertain by more than a third. */
-    private static final long FEW_ROWS = 30;
+    static final long FEW_ROWS = 30;
 
     static final long UNKNOWN_ROWS = Long.MAX_VALUE;
 
     private final Execution execution;
+    private final HalfSamples halves;
     private final Rows rows;
     private final PreparedQuery query;
     private final Supplier<Verdict> keySurvey;
@@ -44,6 +48,7 @@ final class Answer implements QueryResult {
     private final CursorRows cursor;
     private final List<Notice> notices = new ArrayList<>();
     private OptionalLong watermark = OptionalLong.empty();
+    private OptionalDouble roughness = OptionalDouble.empty();
     private boolean isExhausted;
     private long bytesAhead;
     private boolean haveRowsAheadRoom = true;
@@ -62,8 +67,9 @@ final class Answer implements QueryResult {
             Supplier<Verdict> keySurvey,
             Cancellation cancellation) {
         this.execution = execution;
-        this.rows =
-                execution.start(FinalStep.checked(finalQuery, query, execution).answer());
+        FinalStep step = FinalStep.checked(finalQuery, query, execution);
+        this.halves = step.halves(query, execution);
+        this.rows = execution.start(step.answer());
         this.query = query;
         this.shownColumns = query.columns().size();
         this.keySurvey = keySurvey;
@@ -170,9 +176,39 @@ final class Answer implements QueryResult {
         return ahead.size();
     }
 
-    /** Shows the reader two columns of each of those rows. */
-    void forEachAhead(int one, int other, BiConsumer<@Nullable Object, @Nullable Object> reader) {
-        ahead.forEach(row -> reader.accept(cellOf(row, one), cellOf(row, other)));
+    /** The cells of one column in those rows. */
+    List<@Nullable Object> columnAhead(int column) {
+        return ahead.stream().<@Nullable Object>map(row -> cellOf(row, column)).toList();
+    }
+
+    /** Gives some of those cells other values, by their rows' numbers. A row is copied first, since a kept result may share it. */
+    void replaceAhead(int column, BitSet rows, IntFunction<@Nullable Object> values) {
+        for (int i = 0, count = ahead.size(); i < count; i++) {
+            @Nullable Object[] row = ahead.remove();
+            if (rows.get(i)) {
+                row = row.clone();
+                row[column] = values.apply(i);
+            }
+            ahead.add(row);
+        }
+    }
+
+    /** Those that the client gets. */
+    List<Variable> columns() {
+        return query.columns().subList(0, shownColumns);
+    }
+
+    HalfSamples halves() {
+        return halves;
+    }
+
+    /** The median error of its worst column if it is shown though it misses {@code max_error}, and otherwise empty. */
+    OptionalDouble roughness() {
+        return roughness;
+    }
+
+    void markRough(double medianError) {
+        roughness = OptionalDouble.of(medianError);
     }
 
     /** The client gets only so many of the first columns. */

@@ -9,16 +9,20 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Caveat;
+import io.minitable.estimate.Estimates;
 import io.minitable.estimate.GaugedQuery;
 import io.minitable.estimate.PartialAnswers;
+import io.minitable.estimate.Refusal;
 import io.minitable.query.execute.RateMemory.Answerer;
 import io.minitable.query.execute.RateMemory.Choice;
 import io.minitable.query.fetch.ScanTooLarge;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -26,13 +30,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses what one query reads under {@code minitable.sample = 'auto'}, and answers it. The first of these that will do is taken:
+ * Chooses what one query reads under {@code minitable.sample = 'auto'} or {@code 'best'}, and answers it. The first of these that will do is taken:
  *
  * <ol>
  *   <li>the source, if the query's own conditions narrow its keys to a few rows;
  *   <li>each sample from the smallest up, if its answer has enough {@link Precision};
  *   <li>the source, if the user's limits allow it;
- *   <li>the largest sample as a <em>last resort</em>, if its answer's headline has enough.
+ *   <li>the largest sample as a <em>last resort</em>, cell by cell: a figure that is too rough is left blank, and the rest is shown if it is
+ *       worth showing. Only here does {@code best} differ. It keeps rougher figures, and lists of values that may lack the rare ones.
  * </ol>
  *
  * <p>Samples are asked the {@link GaugedQuery}, so the rows that are judged are the rows that are sent. The {@link RateMemory} only lets a
@@ -51,6 +56,9 @@ final class AutomaticRate {
     private final QueryContext context;
     private final ReadSettings.Auto auto;
     private final double maxError;
+
+    /** The last resort shows a figure with this error, though it misses {@link #maxError}. */
+    private final double roughest;
 
     /** What is chosen at a fixed watermark says little of the present. */
     private final boolean isOfPresent;
@@ -118,6 +126,7 @@ final class AutomaticRate {
         this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query.bound()));
         this.context = context;
         this.maxError = auto.maxError().fraction().doubleValue();
+        this.roughest = auto.isBest() ? ReadSettings.Auto.ROUGHEST.fraction().doubleValue() : 0;
         this.isOfPresent = context.fixedWatermark().isEmpty();
         this.withoutSource = auto.ceiling() == null ? null : SourceBackoff.Cause.NOT_ALLOWED;
     }
@@ -230,39 +239,80 @@ final class AutomaticRate {
     }
 
     private Outcome judge(Answer answer, Rate rate, boolean isLastResort) {
-        OptionalLong wanted = answer.estimates().anyRowsWanted();
+        answer.showOnly(query.bound().relation().columns().size());
+        Estimates estimates = answer.estimates();
+        OptionalLong wanted = estimates.anyRowsWanted();
         if (wanted.isPresent()) {
             answer.computeAtLeast(wanted.getAsLong());
-            return answer.rowsAhead() >= wanted.getAsLong()
-                            || rate.isWhole()
-                            || !answer.estimates().mayLackRows()
-                    ? accept(answer)
-                    : new Rejected(RateRefusals.tooFewRows(auto, rate, answer.rowsAhead()), false);
+            if (answer.rowsAhead() >= wanted.getAsLong() || rate.isWhole() || !estimates.mayLackRows()) {
+                return accept(answer);
+            }
         }
-        Precision precision = rate.isWhole() ? Precision.EXACT : Precision.of(gauged.get(), answer);
-        boolean wouldDo = precision.headlineError() <= maxError;
-        if (!(isLastResort ? wouldDo : precision.error() <= maxError)) {
-            return new Rejected(RateRefusals.tooRough(auto, rate, precision), wouldDo);
+        if (!rate.isWhole() && lacksOnlyRareValues(answer)) {
+            answer.markRough(0);
+            return isLastResort ? accept(answer) : new Rejected(Refusal.PARTIAL_LIST.error(), true);
+        } else if (wanted.isPresent()) {
+            return new Rejected(RateRefusals.tooFewRows(auto, rate, answer.rowsAhead()), false);
         }
-        if (precision.errorOfAll() > maxError) {
-            answer.note(
-                    "only the leading figures meet minitable.max_error by their own size, and smaller counts and sums by the size of those; see minitable_low() and minitable_high()");
+        Precision precision = rate.isWhole() ? Precision.EXACT : Precision.of(gauged.get(), answer, rate);
+        double error = precision.error();
+        boolean meetsHeadline = precision.headlineError() <= maxError && !precision.restsOnHalves();
+        if (isLastResort ? !meetsHeadline : error > maxError) {
+            Optional<Map<Integer, BitSet>> blanks = meetsHeadline
+                    ? Optional.of(Map.of())
+                    : precision.blanks(maxError, roughest).filter(_ -> !auto.isSaved());
+            if (!isLastResort || blanks.isEmpty()) {
+                return new Rejected(
+                        RateRefusals.tooRough(auto, rate, precision, precision.culprit(maxError, roughest), answer),
+                        blanks.isPresent());
+            }
+            showRough(answer, blanks.get(), precision);
         }
-        if (!rate.isWhole()
-                && answer.estimates().mayLackRows()
-                && !gauged.get().gauges().stream().allMatch(GaugedQuery.Gauge::isTotal)) {
-            answer.note(
-                    "groups that are too rare to be sampled are missing, however large their means, ratios or percentiles may be");
-        }
-        var choice = new Choice(RateMemory.worthTrying(rates, rate, precision.error(), maxError), Answerer.SAMPLES);
+        noteLimits(answer, rate, precision);
+        var choice = new Choice(RateMemory.worthTrying(rates, rate, error, maxError), Answerer.SAMPLES);
         keep(memory, choice);
         keep(similar.get(), choice);
         return accept(answer);
     }
 
+    /** Whether it is a list of values that {@code best} may show, as that of a chart's filter. */
+    private boolean lacksOnlyRareValues(Answer answer) {
+        return auto.isBest()
+                && gauged.get().gauges().isEmpty()
+                && answer.estimates().hasSupport()
+                && answer.estimates().mayLackRows()
+                && answer.rowsAhead() > 0
+                && !Precision.showsLoneGroups(answer);
+    }
+
+    private void showRough(Answer answer, Map<Integer, BitSet> blanks, Precision precision) {
+        blanks.forEach((column, rows) -> answer.replaceAhead(column, rows, _ -> null));
+        answer.markRough(precision.medianError());
+        answer.note(
+                "no sample meets minitable.max_error: the figures are within %s, or if they are small counts and sums within %s of the large ones, and %d others are NULL; see minitable_error()"
+                        .formatted(
+                                roughest > maxError ? ReadSettings.Auto.ROUGHEST : auto.maxError(),
+                                auto.maxError(),
+                                blanks.values().stream()
+                                        .mapToInt(BitSet::cardinality)
+                                        .sum()));
+    }
+
+    private void noteLimits(Answer answer, Rate rate, Precision precision) {
+        if (precision.errorOfAll() > maxError && answer.roughness().isEmpty()) {
+            answer.note(
+                    "only the leading figures meet minitable.max_error by their own size, and smaller counts and sums by the size of those; see minitable_low() and minitable_high()");
+        }
+        if (!rate.isWhole()
+                && answer.estimates().mayLackRows()
+                && !gauged.get().gauges().stream().allMatch(GaugedQuery.PlacedGauge::isTotal)) {
+            answer.note(
+                    "groups that are too rare to be sampled are missing, however large their means, ratios or percentiles may be");
+        }
+    }
+
     /** Only an answer that is accepted fixes the watermark of its block. Its extremes are the source's. */
     private Accepted accept(Answer answer) {
-        answer.showOnly(query.bound().relation().columns().size());
         answer.withhold(Caveat.EXTREMES);
         answer.withhold(Caveat.EVERY);
         if (!gauged.get().showsBounds()) {

@@ -1,8 +1,11 @@
 package io.minitable.query.execute;
 
+import io.minitable.estimate.GaugedQuery.PlacedGauge;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,54 +21,63 @@ final class FigureErrors {
     private static final int HEADLINE_FIGURES = 3;
     private static final int MOST_FOR_MEDIAN = 10;
     private static final int MEDIAN_TO_HEADLINE = 5;
-    private static final Figure UNBOUNDED = new Figure(0, Double.POSITIVE_INFINITY);
 
-    private final boolean areTotals;
+    /** About as many rows as a chart shows without scrolling. */
+    private static final int FIRST_ROWS = 20;
+
+    /** A row that was picked by a blank figure may not belong in the answer. One in so many may be like that. */
+    private static final int ROWS_TO_DOUBTFUL = 5;
+
+    private final PlacedGauge gauge;
     private final List<Figure> figures = new ArrayList<>();
 
     /** Whether a total is blank because the sample lacks its group. The other groups' margins allow for that one, if there are any. */
     private boolean hasBlank;
 
-    private record Figure(double size, double margin) {
+    private record Figure(int row, double size, double margin) {
         double error(double leastSize) {
             return margin <= 0 ? 0 : margin / Math.max(size, leastSize);
         }
     }
 
-    FigureErrors(boolean areTotals) {
-        this.areTotals = areTotals;
+    FigureErrors(PlacedGauge gauge) {
+        this.gauge = gauge;
     }
 
-    /** Takes the two cells of a {@link io.minitable.estimate.GaugedQuery.Gauge}. */
-    void add(@Nullable Object value, @Nullable Object margin) {
+    PlacedGauge gauge() {
+        return gauge;
+    }
+
+    /** Takes the gauge's two cells. The rows must come in their order. */
+    void add(int row, @Nullable Object value, @Nullable Object margin) {
         double reach = margin instanceof Number known ? known.doubleValue() : Double.NaN;
         switch (value) {
             case null -> {
                 if (reach != 0 && !(margin instanceof List<?>)) {
-                    addBlank(reach);
+                    addBlank(row, reach);
                 }
             }
             case List<?> values
             when margin instanceof List<?> margins -> {
                 for (int i = 0; i < values.size(); i++) {
-                    add(values.get(i), margins.get(i));
+                    add(row, values.get(i), margins.get(i));
                 }
             }
             case Number number
             when Double.isFinite(number.doubleValue()) && !Double.isNaN(reach) ->
-                figures.add(new Figure(Math.abs(number.doubleValue()), reach));
-            default -> figures.add(UNBOUNDED);
+                figures.add(new Figure(row, Math.abs(number.doubleValue()), reach));
+            default -> figures.add(new Figure(row, 0, Double.POSITIVE_INFINITY));
         }
     }
 
     /** A mean of rows that the sample lacks may have any size. */
-    private void addBlank(double margin) {
-        if (!areTotals) {
-            figures.add(UNBOUNDED);
+    private void addBlank(int row, double margin) {
+        if (!gauge.isTotal()) {
+            figures.add(new Figure(row, 0, Double.POSITIVE_INFINITY));
         } else if (Double.isNaN(margin)) {
             hasBlank = true;
         } else {
-            figures.add(new Figure(0, margin));
+            figures.add(new Figure(row, 0, margin));
         }
     }
 
@@ -81,16 +93,54 @@ final class FigureErrors {
     /** The worst if those are large that are a fifth of the largest, and also the largest quarter of all, up to five. */
     double ofLarge() {
         int leaders = Math.min(MOST_LEADERS, Math.ceilDiv(sizes().length, FIGURES_TO_LEADERS));
-        return worstAmong(Math.max(nearLargest(), leaders));
+        return worst(leastOf(Math.max(nearLargest(), leaders)));
     }
 
     /** The worst if only the three largest are, as far as they are a fifth of the first. It is at least a fifth of the median error, so no column passes that is mostly noise. */
     double ofHeadline() {
-        return Math.max(worstAmong(Math.min(nearLargest(), HEADLINE_FIGURES)), median() / MEDIAN_TO_HEADLINE);
+        return Math.max(worst(leastOfHeadline()), median() / MEDIAN_TO_HEADLINE);
     }
 
-    /** Among the larger half of the figures, up to ten, each by its own size. */
-    private double median() {
+    /** The row of the figure that has the worst error beside the headline. */
+    Optional<Integer> roughestRow() {
+        double leastSize = leastOfHeadline();
+        return figures.stream()
+                .max(Comparator.comparingDouble(figure -> figure.error(leastSize)))
+                .map(Figure::row);
+    }
+
+    /**
+     * The rows whose figures must be left blank, since they miss {@code maxError} even with the headline's allowance, and are rougher than {@code roughest} by their own size.
+     *
+     * <p>It is empty if too little would be left. More than half of the figures must be, in the first rows or in all, and of totals more than half of
+     * their sum: a pie without its largest slice is no rough picture but a wrong one. Nor may the choice of rows be in doubt.
+     */
+    Optional<BitSet> blanks(double maxError, double roughest) {
+        double leastSize = leastOfHeadline();
+        var rows = new BitSet();
+        figures.stream()
+                .filter(figure -> !(figure.error(leastSize) <= maxError || figure.error(0) <= roughest))
+                .forEach(figure -> rows.set(figure.row));
+        List<Figure> blank =
+                figures.stream().filter(figure -> rows.get(figure.row)).toList();
+        List<Figure> first = figures.subList(0, Math.min(FIRST_ROWS, figures.size()));
+        long blankAmongFirst =
+                first.stream().filter(figure -> rows.get(figure.row)).count();
+        boolean isMostLeft = (2 * blank.size() < figures.size() || 2 * blankAmongFirst < first.size())
+                && (!gauge.isTotal() || 2 * sumOf(blank) <= sumOf(figures))
+                && median() <= Math.max(MEDIAN_TO_HEADLINE * maxError, roughest);
+        boolean areRowsSure = gauge.isHidden()
+                ? blank.isEmpty()
+                : !gauge.picksRows() || ROWS_TO_DOUBTFUL * blank.size() <= figures.size();
+        return Optional.of(rows).filter(_ -> isMostLeft && areRowsSure);
+    }
+
+    private static double sumOf(List<Figure> some) {
+        return some.stream().mapToDouble(Figure::size).sum();
+    }
+
+    /** The median error among the larger half of the figures, up to ten, each by its own size. */
+    double median() {
         double[] errors = figures.stream()
                 .sorted(Comparator.comparingDouble(Figure::size).reversed())
                 .limit(Math.min(MOST_FOR_MEDIAN, Math.ceilDiv(sizes().length, 2)))
@@ -116,9 +166,14 @@ final class FigureErrors {
                 .count();
     }
 
-    private double worstAmong(int large) {
+    private double leastOfHeadline() {
+        return leastOf(Math.min(nearLargest(), HEADLINE_FIGURES));
+    }
+
+    /** The size to which smaller figures are held, if so many are large. */
+    private double leastOf(int large) {
         double[] sizes = sizes();
-        return worst(areTotals && large > 0 ? sizes[sizes.length - large] : 0);
+        return gauge.isTotal() && large > 0 ? sizes[sizes.length - large] : 0;
     }
 
     private double worst(double leastSize) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A final query, taken apart into its {@link Probe probes} and its answer. Those of recent panels are remembered, so that a repeat gives
@@ -64,6 +65,9 @@ final class FinalStep {
             execution.treatAsPanel(finalQuery.columns(), step.hasSubquery);
         }
         for (Check check : step.checks) {
+            if (check.probe.measuresSpread()) {
+                continue;
+            }
             Optional<Refusal> refusal = judge(check, query, execution);
             if (refusal.isPresent() && query.isExact()) {
                 break;
@@ -102,14 +106,33 @@ final class FinalStep {
         return variants.computeIfAbsent(variant, _ -> variant.apply(finalQuery));
     }
 
+    /** Runs the query on the halves, if some of its figures take their intervals from them. A half that fails, as by a zero divisor, leaves those open. */
+    HalfSamples halves(PreparedQuery query, Execution execution) {
+        for (Check check : checks) {
+            if (check.probe.measuresSpread()) {
+                execution.fetchOtherHalves();
+                try {
+                    return HalfSamples.of(execution.queryAll(check.summariesIn(Variant.subsets().reversed(), query)));
+                } catch (MinitableException failure) {
+                    requireOfValues(failure);
+                }
+            }
+        }
+        return HalfSamples.NONE;
+    }
+
+    private static void requireOfValues(MinitableException failure) {
+        if (!failure.state().code().matches("(21|22|0A).*")) {
+            throw failure;
+        }
+    }
+
     private static Optional<Refusal> judge(Check check, PreparedQuery query, Execution execution) {
         try {
             return check.probe.judge(
                     variants -> execution.queryAll(check.summariesIn(variants, query)), execution::fetchOtherHalves);
         } catch (MinitableException failure) {
-            if (!failure.state().code().matches("(21|22|0A).*")) {
-                throw failure;
-            }
+            requireOfValues(failure);
             // An error that the whole sample gives too is the query's own. One of a variant alone,
             // such as a division by a count that has become zero, shows how little the answer rests on.
             if (!query.isExact()) {

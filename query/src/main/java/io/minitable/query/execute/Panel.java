@@ -30,8 +30,8 @@ final class Panel {
     private final Map<Rate, PanelCost> costs = newRecentMap();
     private final Map<RateMemory.Terms, RateMemory> rates = newRecentMap();
 
-    /** Until when, on the owner's ticker, samples of rows are taken to refuse the query. */
-    private final Map<ReadSettings, Long> refusedOnRowsUntil = newRecentMap();
+    /** Until when, on the owner's ticker, each holds. */
+    private final Map<FormVerdict, Long> verdictsUntil = newRecentMap();
 
     /** By {@link Preparer.Key#slot}. */
     private final Map<Integer, PlanSlot> plans = newRecentMap();
@@ -41,6 +41,13 @@ final class Panel {
 
     /** @param plan empty if the query has to be planned anew each time */
     record KeptPlan(Preparer.Key key, Optional<GenericPlan> plan) {}
+
+    /** What {@link SampleChoice} has found by trying the query on both kinds of sample. */
+    private sealed interface FormVerdict {}
+
+    private record RefusedOnRows(ReadSettings settings) implements FormVerdict {}
+
+    private record LeastRough(ReadSettings settings, int formHash) implements FormVerdict {}
 
     Panel(Panels owner, Panels.Key key) {
         this.owner = owner;
@@ -92,13 +99,29 @@ final class Panel {
         return getOrAdd(rates, terms, () -> new RateMemory(owner.ticker()));
     }
 
-    synchronized boolean wasRefusedOnRows(ReadSettings settings) {
-        Long until = refusedOnRowsUntil.get(settings);
-        return until != null && until - owner.ticker().read() > 0;
+    boolean wasRefusedOnRows(ReadSettings settings) {
+        return holds(new RefusedOnRows(settings));
     }
 
     void noteRefusedOnRows(ReadSettings settings) {
-        put(refusedOnRowsUntil, settings, owner.ticker().read() + REFUSALS_LAST.toNanos());
+        note(new RefusedOnRows(settings));
+    }
+
+    boolean wasLeastRough(ReadSettings settings, QueryShape form) {
+        return holds(new LeastRough(settings.forPlanning(), form.hashCode()));
+    }
+
+    void noteLeastRough(ReadSettings settings, QueryShape form) {
+        note(new LeastRough(settings.forPlanning(), form.hashCode()));
+    }
+
+    private synchronized boolean holds(FormVerdict verdict) {
+        Long until = verdictsUntil.get(verdict);
+        return until != null && until - owner.ticker().read() > 0;
+    }
+
+    private void note(FormVerdict verdict) {
+        put(verdictsUntil, verdict, owner.ticker().read() + REFUSALS_LAST.toNanos());
     }
 
     /** Null unless one was kept under an equal key. */
@@ -139,7 +162,7 @@ final class Panel {
 
     synchronized long bytes() {
         long bytes = EMPTY_BYTES
-                + (long) BYTES_A_VARIANT * (costs.size() + rates.size() + refusedOnRowsUntil.size() + plans.size());
+                + (long) BYTES_A_VARIANT * (costs.size() + rates.size() + verdictsUntil.size() + plans.size());
         for (PlanSlot slot : plans.values()) {
             bytes += slot.kept == null ? 0 : slot.kept.key.bytes();
         }

@@ -99,7 +99,7 @@ record PreparedQuery(
                 relation,
                 Origins.choose(relation, settings, sampledIds),
                 origins -> Estimates.of(
-                        relation, query.variables(), rate, origins::isScaled, findings, settings.auto() != null));
+                        relation, query.variables(), rate, origins::isScaled, findings, settings.scrutiny()));
         Function<Estimates, PreparedQuery> withDigits = estimates -> new PreparedQuery(
                 estimates,
                 ExactDigits.of(
@@ -255,9 +255,19 @@ record PreparedQuery(
     }
 
     private Relation at(@Nullable Long watermark) {
-        return fill(
-                withCommonTables(),
-                call -> call.name().equals("minitable_watermark") ? new Constant(watermark, call.type()) : call);
+        return fill(withCommonTables(), call -> switch (call.name()) {
+            case "minitable_watermark" -> new Constant(watermark, call.type());
+            case "minitable_rate" -> new Constant(smallestFraction(), call.type());
+            default -> call;
+        });
+    }
+
+    /** A dimension is read whole, and the source counts as all the rows. */
+    private double smallestFraction() {
+        return origins.rates().values().stream()
+                .mapToDouble(rate -> rate.fraction().doubleValue())
+                .min()
+                .orElse(1);
     }
 
     private static Relation fill(Relation query, Function<Call, Scalar> values) {

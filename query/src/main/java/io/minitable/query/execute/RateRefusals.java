@@ -1,39 +1,92 @@
 package io.minitable.query.execute;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.types.value.TextValues;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link AutomaticRate} says when its largest sample will not do, and the source cannot be read. */
 final class RateRefusals {
+    private static final int MOST_LABELS = 3;
+
     private RateRefusals() {}
 
-    static MinitableException tooRough(ReadSettings.Auto auto, Rate rate, Precision precision) {
-        String hint =
-                "coarser groups or a HAVING that drops the rare ones, %sor SET minitable.sample = '%s' to get the estimate anyway."
-                        .formatted(waysToSource(auto), rate);
+    /** A viewer of a chart sees only the message, so that names the figure. The hint has the remedies that need no {@code SET} first. */
+    static MinitableException tooRough(
+            ReadSettings.Auto auto, Rate rate, Precision precision, Optional<FigureErrors> culprit, Answer answer) {
         double error = precision.headlineError();
-        if (Double.isInfinite(error)) {
-            return SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "no sample meets minitable.max_error, %s: even at %s the error has no bound%s"
-                            .formatted(
-                                    auto.maxError(),
-                                    rate,
-                                    precision.obstacle() == null ? "" : ", as " + precision.obstacle()),
-                    "Use " + hint);
-        }
-        String percent = new BigDecimal(100 * error, new MathContext(2, RoundingMode.UP))
+        String limit = auto.isBest()
+                ? "too few of any sample's figures are within "
+                        + Comparators.max(ReadSettings.Auto.ROUGHEST, auto.maxError())
+                : "no sample meets minitable.max_error, " + auto.maxError();
+        String reason = Double.isInfinite(error)
+                ? "even at %s the error has no bound%s"
+                        .formatted(rate, precision.obstacle() == null ? "" : ", as " + precision.obstacle())
+                : "the least error is %s, at %s".formatted(percentOf(error), rate);
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                limit + ": " + reason
+                        + culprit.map(errors -> "; " + placeOf(errors, precision, answer))
+                                .orElse(""),
+                "Use wider filters, coarser groups or a HAVING that drops the rare ones, %s%s%sor SET minitable.sample = '%s' to get the estimate anyway."
+                        .formatted(
+                                auto.isBest() || auto.isSaved()
+                                        ? ""
+                                        : "connect to minitable@best for rougher figures, ",
+                                error <= 1 ? "SET minitable.max_error = '" + percentOf(error) + "', " : "",
+                                waysToSource(auto),
+                                rate));
+    }
+
+    private static String percentOf(double error) {
+        return new BigDecimal(100 * error, new MathContext(2, RoundingMode.UP))
                         .setScale(3, RoundingMode.UP)
                         .stripTrailingZeros()
                         .toPlainString()
                 + "%";
-        return SqlState.FEATURE_NOT_SUPPORTED.error(
-                "no sample meets minitable.max_error, %s: the least error is %s, at %s"
-                        .formatted(auto.maxError(), percent, rate),
-                (error <= 1 ? "SET minitable.max_error = '" + percent + "', use " : "Use ") + hint);
+    }
+
+    /** Such as {@code column "mean" misses most where lang = "fi"}. Times are in UTC. */
+    private static String placeOf(FigureErrors errors, Precision precision, Answer answer) {
+        List<Variable> columns = answer.columns();
+        String figure = errors.gauge().shownIn().stream()
+                .findFirst()
+                .map(column ->
+                        "column " + MinitableException.quote(columns.get(column).name()))
+                .orElse(
+                        errors.gauge().isHidden()
+                                ? "an estimate that orders or picks the rows"
+                                : "the estimate behind a bound");
+        String group = errors.roughestRow().stream()
+                .flatMap(row -> answer.estimates().labelColumns().stream()
+                        .filter(column -> column < columns.size()
+                                && precision.gauges().stream()
+                                        .noneMatch(
+                                                other -> other.gauge().shownIn().contains(column)))
+                        .limit(MOST_LABELS)
+                        .map(column -> labelOf(
+                                columns.get(column), answer.columnAhead(column).get(row))))
+                .collect(joining(" and "));
+        return figure + (group.isEmpty() ? " misses" : " misses most where " + group);
+    }
+
+    private static String labelOf(Variable column, @Nullable Object value) {
+        return column.name()
+                + (value == null
+                        ? " is NULL"
+                        : " = "
+                                + MinitableException.quote(
+                                        TextValues.format(column.type().kind(), value, ZoneOffset.UTC)));
     }
 
     /** The samples' refusal comes second, since the source would have answered. */

@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import io.minitable.core.Rate;
+import io.minitable.estimate.Scrutiny;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sample {@code minitable.sample}; null for {@code off}
  * @param markStale whether {@code minitable.on_stale} is {@code mark}
  * @param allowLargeScans {@code minitable.allow_large_scans}: whether an exact query may read any amount of the source
- * @param auto null unless {@code minitable.sample} is {@code auto}. Until a sample is tried, {@code sample} is then a stand-in below 100%, so that whatever
+ * @param auto null unless {@code minitable.sample} is {@code auto} or {@code best}. Until a sample is tried, {@code sample} is then a stand-in below 100%, so that whatever
  *     a session with a sample may not do stays forbidden
  */
 public record ReadSettings(
@@ -30,19 +31,26 @@ public record ReadSettings(
      *
      * @param maxError {@code minitable.max_error}, which is a percentage as a rate is
      * @param ceiling the user's limit on {@code minitable.sample}, if any. With one, a table that has a sample is never read at the source
-     * @param isSaved whether the query's rows are written to a table
+     * @param isSaved whether the query's rows are written to a table. Those are never rough, and have no blank cells
+     * @param isBest whether it is {@code best}, which shows figures up to {@link #ROUGHEST} where nothing meets {@code maxError}
      */
-    public record Auto(Rate maxError, @Nullable Rate ceiling, boolean isSaved) {
+    public record Auto(Rate maxError, @Nullable Rate ceiling, boolean isSaved, boolean isBest) {
+        static final Rate ROUGHEST = Rate.parse("25%");
+
         public static final Rate STAND_IN = Rate.parse("1%");
 
-        public Auto(Rate maxError, @Nullable Rate ceiling) {
-            this(maxError, ceiling, false);
+        public Auto(Rate maxError, @Nullable Rate ceiling, boolean isBest) {
+            this(maxError, ceiling, false, isBest);
         }
+    }
+
+    Scrutiny scrutiny() {
+        return auto == null ? Scrutiny.FIXED_RATE : auto.isBest ? Scrutiny.BEST : Scrutiny.AUTO;
     }
 
     /** For a query whose rows are written to a table. */
     public ReadSettings forSaving() {
-        Auto saving = auto == null ? null : new Auto(auto.maxError, auto.ceiling, true);
+        Auto saving = auto == null ? null : new Auto(auto.maxError, auto.ceiling, true, false);
         return new ReadSettings(sample, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, saving);
     }
 

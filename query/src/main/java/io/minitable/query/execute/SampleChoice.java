@@ -17,6 +17,7 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,7 @@ final class SampleChoice {
 
     /** The answer to the first form that has one. If none has, it fails as the first did that was refused. */
     static Answer answer(PanelQuery query, Offer offer, Function<PanelQuery, Answer> runner) {
-        return first(query, offer, form -> {
+        return leastRough(query, offer, form -> {
             Answer answer = runner.apply(form);
             if (form.equals(query) || !isMostlyUnsampled(answer)) {
                 return answer;
@@ -116,6 +117,31 @@ final class SampleChoice {
             answer.close();
             return inTurn(List.of(() -> query, () -> form), runner);
         });
+    }
+
+    /** A {@linkplain Answer#roughness rough} answer is taken only if no form has a better one. Its panel then keeps to that form for a while. */
+    private static Answer leastRough(PanelQuery query, Offer offer, Function<PanelQuery, Answer> runner) {
+        Map<PanelQuery, Double> rough = new LinkedHashMap<>();
+        try {
+            return first(query, offer, form -> {
+                Answer answer = runner.apply(form);
+                if (answer.roughness().isEmpty() || query.panel().wasLeastRough(offer.settings, form.shape())) {
+                    return answer;
+                }
+                rough.put(form, answer.roughness().getAsDouble());
+                answer.close();
+                throw SqlState.FEATURE_NOT_SUPPORTED.error("another kind of sample may have a better answer");
+            });
+        } catch (MinitableException failure) {
+            if (rough.isEmpty() || !isRefusal(failure)) {
+                throw failure;
+            }
+            // It is read anew, since it would have aged while the others ran.
+            PanelQuery least = Collections.min(rough.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            query.panel().noteLeastRough(offer.settings, least.shape());
+            return runner.apply(least);
+        }
     }
 
     /** The result for the first form that has one. Each is planned when its turn comes, and several may come out the same. */

@@ -47,7 +47,7 @@ class BusySourceTest extends OnCrawlTables {
                 OptionalLong.empty(),
                 OptionalLong.empty(),
                 false,
-                new ReadSettings.Auto(rate, null));
+                new ReadSettings.Auto(rate, null, false));
         var context =
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
         var automatic =

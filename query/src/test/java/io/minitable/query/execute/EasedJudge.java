@@ -16,7 +16,23 @@ enum EasedJudge {
     TWICE_MAX_ERROR("panels", "query.execute.AutomaticRate", "this.maxError =", "this.maxError = 2 *"),
     NO_THOUGHT_OF_ABSENT_GROUPS("panels", "estimate.AbsentGroups", "return scaling.isJudged() &&", "return false &&"),
     A_SAMPLES_MAXIMUM_FOR_THE_TABLES(
-            "panels", "estimate.PartialAnswers", "if (!scaling.isJudged() ||", "if (scaling != null ||");
+            "panels", "estimate.PartialAnswers", "if (!scaling.isJudged() ||", "if (scaling != null ||"),
+    FOUR_TIMES_AS_ROUGH(
+            "rough",
+            "query.execute.AutomaticRate",
+            "this.roughest = auto.isBest() ?",
+            "this.roughest = auto.isBest() ? 4 *"),
+    ROUGH_CELLS_SHOWN(
+            "rough",
+            "query.execute.AutomaticRate",
+            "blanks.forEach((column, rows) ->",
+            "Map.<Integer, BitSet>of().forEach((column, rows) ->"),
+    ANY_FEW_CELLS_WILL_DO("rough", "query.execute.FigureErrors", "filter(_ -> isMostLeft &&", "filter(_ ->"),
+    HALVES_IN_PLACE_OF_TAILS("rough", "estimate.MissingIntervals", "amounts.add(estimate);", ""),
+    HALVES_DESPITE_ABSENT_GROUPS(
+            "rough", "estimate.ScaleAggregates", "mayLackGroups ? new Constant", "false ? new Constant"),
+    HALVES_WITH_THE_NORMAL_QUANTILE(
+            "halves", "query.execute.HalfSamples", "OptionalDouble.of(MARGIN_IN_ERRORS *", "OptionalDouble.of(1.96 *");
 
     /** The section of the gate that catches it. */
     final String section;

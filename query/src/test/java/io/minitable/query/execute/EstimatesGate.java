@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * figures. All that goes in and out is of the JDK's types, so that a copy of this class can run beside an {@link EasedJudge}.
  */
 public final class EstimatesGate {
-    static final List<String> SECTIONS = List.of("fair", "biased", "intervals", "panels");
+    static final List<String> SECTIONS = List.of("fair", "biased", "intervals", "panels", "rough", "halves");
 
     private static final String RATE = "10%";
 
@@ -44,6 +45,13 @@ public final class EstimatesGate {
 
     private static final double LEAST_USEFUL = 0.3;
 
+    private static final double LEAST_USEFUL_UNDER_BEST = 0.5;
+
+    /** What {@code best} allows an answer that says it is rough. */
+    private static final double ROUGHEST = 0.25;
+
+    private static final double MAX_ERROR =
+            LocalAutomaticRate.MAX_ERROR.fraction().doubleValue();
     private static final double MOST_FAR_OFF = 0.03;
     private static final double MOST_FIGURES_OFF = 0.025;
 
@@ -126,7 +134,9 @@ public final class EstimatesGate {
         switch (section) {
             case "fair", "biased" -> askCase(sql, section.equals("fair"), tables);
             case "intervals" -> askIntervals(sql, tables);
-            case "panels" -> askPanel(sql, tables);
+            case "panels" -> askPanel(sql, false, tables);
+            case "rough" -> askPanel(sql, true, tables);
+            case "halves" -> askHalves(sql, tables);
             default -> throw new IllegalArgumentException(section);
         }
     }
@@ -151,33 +161,68 @@ public final class EstimatesGate {
         });
     }
 
-    private void askPanel(String sql, LocalTables tables) {
-        var automatic = new LocalAutomaticRate(tables, List.of(Rate.parse("1%"), Rate.parse(RATE)));
+    /** A blank cell counts as an interval that is not closed. */
+    private void askHalves(String sql, LocalTables tables) {
+        String withError = "SELECT k, x, minitable_error(x) FROM (%s) t (k, x)".formatted(sql);
+        Map<Object, List<Double>> given = unlessRefused(() -> {
+                    try (Answer answer = automatic(tables).answer(withError, true)) {
+                        return byKey(tables.rowsOf(answer));
+                    }
+                })
+                .orElse(Map.of());
+        exact.get(sql).forEach((key, truth) -> {
+            List<Double> cells = given.getOrDefault(key, List.of(Double.NaN));
+            boolean isShown = !cells.contains(Double.NaN);
+            share("intervals from halves that are closed", LEAST_CLOSED, 1).count(isShown);
+            if (isShown) {
+                share("intervals from halves that hold", LEAST_HELD, 1)
+                        .count(Math.abs(cells.getFirst() - truth.getFirst())
+                                <= cells.getLast() * Math.abs(cells.getFirst()));
+            }
+        });
+    }
+
+    private static LocalAutomaticRate automatic(LocalTables tables) {
+        return new LocalAutomaticRate(tables, List.of(Rate.parse("1%"), Rate.parse(RATE)));
+    }
+
+    private void askPanel(String sql, boolean isBest, LocalTables tables) {
+        String under = isBest ? " under best" : "";
         Optional<Boolean> isUseful = unlessRefused(() -> {
-            try (Answer answer = automatic.answer(sql)) {
+            try (Answer answer = automatic(tables).answer(sql, isBest)) {
                 Map<Object, List<Double>> given = byKey(tables.rowsOf(answer));
+                Predicate<String> says = start -> answer.notices().stream()
+                        .anyMatch(notice -> notice.message().startsWith(start));
+                boolean isRough = says.test("no sample meets");
                 countFigures(
                         given,
                         sql,
-                        answer.notices().stream()
-                                .anyMatch(notice -> notice.message().startsWith("only the leading figures")));
+                        isRough && isBest ? ROUGHEST : MAX_ERROR,
+                        isRough || says.test("only the leading figures"),
+                        share("figures that miss their limit" + under, 0, MOST_FIGURES_OFF));
                 return isUseful(given, sql, USEFUL_ERROR);
             }
         });
-        share("panels that are useful", LEAST_USEFUL, 1).count(isUseful.orElse(false));
-        share("panels that are far off", 0, MOST_FAR_OFF).count(!isUseful.orElse(true), sql);
+        share("panels that are useful" + under, isBest ? LEAST_USEFUL_UNDER_BEST : LEAST_USEFUL, 1)
+                .count(isUseful.orElse(false));
+        share("panels that are far off" + under, 0, MOST_FAR_OFF).count(!isUseful.orElse(true), sql);
     }
 
-    /** A figure's limit is {@code max_error} of its size. With the allowance, that size is at least that of its column's least leader. */
-    private void countFigures(Map<Object, List<Double>> given, String sql, boolean hasAllowance) {
+    /**
+     * A figure's limit is that share of its own size. With the allowance, it is at least {@code max_error} of its column's least leader. A blank
+     * is no figure, but counts as an error where its answer's use is judged.
+     */
+    private void countFigures(
+            Map<Object, List<Double>> given, String sql, double ownLimit, boolean hasAllowance, Share misses) {
         Map<Object, List<Double>> truth = exact.get(sql);
-        double maxError = LocalAutomaticRate.MAX_ERROR.fraction().doubleValue();
         given.forEach((key, figures) -> {
             for (int column = 0; column < figures.size(); column++) {
                 double wanted = truth.containsKey(key) ? truth.get(key).get(column) : 0;
-                double size = Math.max(Math.abs(wanted), hasAllowance ? leastLeader(truth, column) : 0);
-                boolean isWithin = Math.abs(figures.get(column) - wanted) <= maxError * size;
-                share("figures that miss their limit", 0, MOST_FIGURES_OFF).count(!isWithin, sql);
+                double limit = Math.max(
+                        ownLimit * Math.abs(wanted), hasAllowance ? MAX_ERROR * leastLeader(truth, column) : 0);
+                if (!figures.get(column).isNaN()) {
+                    misses.count(!(Math.abs(figures.get(column) - wanted) <= limit), sql);
+                }
             }
         });
     }

@@ -28,6 +28,10 @@ record LocalAutomaticRate(
 
     /** The caller closes the answer. */
     Answer answer(String sql) {
+        return answer(sql, false);
+    }
+
+    Answer answer(String sql, boolean isBest) {
         BoundQuery query = tables.bind(sql);
         ReadSettings defaults = ReadSettings.DEFAULTS;
         var settings = new ReadSettings(
@@ -37,7 +41,7 @@ record LocalAutomaticRate(
                 defaults.minWatermark(),
                 defaults.readAt(),
                 false,
-                new ReadSettings.Auto(MAX_ERROR, exactRead == null ? rates.getLast() : null));
+                new ReadSettings.Auto(MAX_ERROR, exactRead == null ? rates.getLast() : null, isBest));
         var context =
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
         return new AutomaticRate(this, panels.recognize(query), rates, context).answer();

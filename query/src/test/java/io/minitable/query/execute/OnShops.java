@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Asks {@link Shops} under {@code auto}, as a user who may not read the source. The largest sample lacks day 6. */
+/** Asks {@link Shops} under {@code auto} or {@code best}, as a user who may not read the source. The largest sample lacks day 6. */
 abstract class OnShops {
     @AutoClose
     static LocalTables tables;
@@ -25,13 +25,30 @@ abstract class OnShops {
     }
 
     static List<List<@Nullable Object>> automatic(String sql) {
-        try (Answer answer = new LocalAutomaticRate(tables, List.of(Rate.parse("1%"), Rate.parse("20%"))).answer(sql)) {
+        return rowsOf(sql, false);
+    }
+
+    static List<List<@Nullable Object>> best(String sql) {
+        return rowsOf(sql, true);
+    }
+
+    private static List<List<@Nullable Object>> rowsOf(String sql, boolean isBest) {
+        try (Answer answer =
+                new LocalAutomaticRate(tables, List.of(Rate.parse("1%"), Rate.parse("20%"))).answer(sql, isBest)) {
             return tables.rowsOf(answer);
         }
     }
 
     static void assertRefused(String sql, String reason) {
-        assertThatThrownBy(() -> automatic(sql), "%s", sql)
+        assertRefused(sql, false, reason);
+    }
+
+    static void assertRefusedUnderBest(String sql, String reason) {
+        assertRefused(sql, true, reason);
+    }
+
+    private static void assertRefused(String sql, boolean isBest, String reason) {
+        assertThatThrownBy(() -> rowsOf(sql, isBest), "%s", sql)
                 .hasMessageContaining(reason)
                 .isInstanceOfSatisfying(
                         MinitableException.class,

@@ -91,3 +91,38 @@ SELECT id, n FROM calendar LEFT JOIN (SELECT day, count(*) AS n FROM sales GROUP
 SELECT day, sum(count(*)) OVER (ORDER BY day) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 1;
 SELECT region, sum(count(*)) OVER (ORDER BY region) FROM sales GROUP BY 1;
 SELECT id, n FROM calendar LEFT JOIN (SELECT region, count(*) AS n FROM sales GROUP BY 1) t ON region = id ORDER BY id LIMIT 3;
+SELECT CASE WHEN moment < 300 THEN 9 ELSE region END, avg(score) FROM sales GROUP BY 1;
+SELECT CASE WHEN moment < 900 THEN 9 + moment % 3 ELSE region END, count(*), avg(online) FROM sales GROUP BY 1;
+
+-- rough: each is asked as the panels are, but under best.
+SELECT count(*) FROM sales WHERE till < 3;
+SELECT count(*) FROM sales WHERE fraud = 1;
+SELECT count(*) FROM sales WHERE moment < 150;
+SELECT day, avg(returned) FROM sales WHERE day < 6 GROUP BY 1;
+SELECT aisle, count(*), avg(online) FROM sales GROUP BY 1;
+SELECT aisle, percentile_cont(0.5) WITHIN GROUP (ORDER BY price) FROM sales GROUP BY 1;
+SELECT till % 60, count(*) FROM sales GROUP BY 1;
+SELECT till, count(*) FROM sales GROUP BY 1;
+SELECT till, avg(returned) FROM sales GROUP BY 1;
+SELECT least(till, 9) + (till >= 9)::int * aisle, avg(returned) FROM sales GROUP BY 1;
+SELECT CASE WHEN moment < 1200 THEN 100 + moment % 12 ELSE aisle END, avg(online) FROM sales GROUP BY 1;
+SELECT brand, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 15;
+SELECT region, sum(price) FROM sales GROUP BY 1;
+SELECT region, sum(reach) FROM sales GROUP BY 1;
+SELECT region, sum(prize) FROM sales GROUP BY 1;
+SELECT region, count(DISTINCT till) FROM sales GROUP BY 1;
+SELECT day, avg(score) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 1;
+SELECT max(price) FROM sales;
+SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY day) t;
+SELECT min(n) FROM (SELECT count(*) AS n FROM sales GROUP BY day) t;
+SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY aisle HAVING count(*) > 1000) t;
+SELECT word, count(*) FROM sales, regexp_split_to_table(region || ' ' || aisle, ' ') word GROUP BY 1;
+SELECT word, sum(prize) FROM sales, regexp_split_to_table(aisle || ' x', ' ') word GROUP BY 1;
+SELECT aisle, avg(sum(prize)) OVER (ORDER BY aisle ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM sales GROUP BY 1;
+SELECT aisle, count(*)::float8 / lag(count(*), 1, 5000) OVER (ORDER BY aisle) FROM sales GROUP BY 1;
+SELECT region, avg((jsonb_build_object('n', moment) ->> 'n')::int) FROM sales GROUP BY 1;
+
+-- halves: no formula has bounds for these. Each is asked under best, with its error.
+SELECT word, count(*) FROM sales, regexp_split_to_table(till % 30 || ' ' || shop % 30, ' ') word GROUP BY 1;
+SELECT till % 100, avg((jsonb_build_object('n', moment + 50000) ->> 'n')::int) FROM sales GROUP BY 1;
+SELECT aisle, avg(count(*)) OVER (ORDER BY aisle ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM sales GROUP BY 1;

@@ -45,6 +45,12 @@ final class MathFunctions {
                         call.as(SqlType.DOUBLE).sql()));
     }
 
+    /** A query replaces both as it is planned. Anywhere else, as in a column's default, all is exact. */
+    static void registerPrecision(Registry registry) {
+        registry.define("minitable_error(float8) float8", "CASE WHEN {0} IS NOT NULL THEN CAST(0 AS DOUBLE) END");
+        registry.define("minitable_rate() float8", "CAST(1 AS DOUBLE)");
+    }
+
     private static void integers(Registry registry) {
         registry.same("+,-,*,&,|(T, T) T" + INTEGERS, "-,~,abs(T) T" + INTEGERS, "gcd,lcm(T, T) T T=int4|int8");
         registry.define("/(T, T) T" + INTEGERS, "({0} // {1})");

@@ -2,6 +2,7 @@ package io.minitable.workload.check;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.minitable.estimate.statistics.Counts;
 import io.minitable.estimate.statistics.Frequencies;
 import io.minitable.workload.check.Verdict.Fault;
 import io.minitable.workload.history.Event.Estimate;
@@ -10,14 +11,17 @@ import io.minitable.workload.history.Event.Stamp;
 import io.minitable.workload.history.Panel;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Promise 2, for dashboards: each number is the one that the sample's rows give at its watermark. Where a write of
  * unknown outcome touches a group, the number has to lie between the two possibilities. A distinct count is estimated
  * by a method of the servers' choosing, so it only has to be at least what the sample holds. It may be NULL where the
- * bounds that those rows give are not within twofold of it.
+ * bounds that those rows give are not within twofold of it. An answer that says it is rough may leave figures NULL, but not a count
+ * that those rows give precisely enough, nor most of them.
  */
 final class EstimateCheck {
     private static final double RELATIVE_ROUNDING = 1e-9;
@@ -30,6 +34,9 @@ final class EstimateCheck {
 
     /** Servers withhold a distinct count that may be off more than so many times. */
     private static final double MOST_TIMES_OFF = 2;
+
+    /** Most figures must be left among so many first rows, or in all. */
+    private static final int FIRST_ROWS = 20;
 
     /** With up to so many rows in doubt, each choice among them is tried. */
     private static final int MOST_ROWS_TRIED = 8;
@@ -66,9 +73,11 @@ final class EstimateCheck {
             return;
         }
         Map<String, Bounds> expected = expect(estimate.panel(), estimate.stamp());
+        boolean mayHaveBlanks = estimate.blankAbove() > 0 && isMostLeft(estimate.groups());
         for (Group group : estimate.groups()) {
             Bounds bounds = expected.remove(group.name());
-            if (bounds == null || !bounds.contains(group.value())) {
+            boolean isBlank = mayHaveBlanks && Double.isNaN(group.value());
+            if (bounds == null || !(isBlank ? mayBeTooRough(estimate, bounds) : bounds.contains(group.value()))) {
                 wrong(estimate, "has " + group + ", where the sample gives " + bounds);
                 return;
             }
@@ -79,6 +88,25 @@ final class EstimateCheck {
             }
         });
         verdict.count("estimates", 1);
+    }
+
+    private static boolean isMostLeft(List<Group> groups) {
+        return Stream.of(groups, groups.subList(0, Math.min(FIRST_ROWS, groups.size())))
+                .anyMatch(some -> 2
+                                * some.stream()
+                                        .filter(group -> Double.isNaN(group.value()))
+                                        .count()
+                        < some.size());
+    }
+
+    /** Only a count's interval follows from the sample's rows alone. The others also rest on the source's outliers. */
+    private static boolean mayBeTooRough(Estimate estimate, Bounds bounds) {
+        double fraction = Double.parseDouble(estimate.stamp().percentOfKeys()) / 100;
+        double fewestRows = Math.rint(bounds.low * fraction);
+        return fraction < 1
+                && (estimate.panel().measure() != Panel.Measure.COUNT
+                        || Counts.bounds(fewestRows, fraction).high() + 1
+                                > (1 + estimate.blankAbove()) * fewestRows / fraction);
     }
 
     /** Whether a full ranking may rightly lack the group: it is below the last one, or ties with it and sorts later. */

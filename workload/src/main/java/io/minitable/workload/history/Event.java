@@ -106,5 +106,10 @@ public sealed interface Event {
     /** A NULL value is recorded as NaN. */
     record Group(String name, double value) {}
 
-    record Estimate(Stamp stamp, Panel panel, List<Group> groups) implements SampleRead {}
+    /**
+     * A panel's answer.
+     *
+     * @param blankAbove the relative error above which it says that its figures are NULL, or 0 if it says no such thing
+     */
+    record Estimate(Stamp stamp, Panel panel, List<Group> groups, double blankAbove) implements SampleRead {}
 }

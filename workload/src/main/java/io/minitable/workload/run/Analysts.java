@@ -52,13 +52,13 @@ final class Analysts implements Closeable {
         this.plan = plan;
         this.measurements = measurements;
         this.pools = IntStream.range(0, plan.samples.size())
-                .mapToObj(pool -> new ReaderPool(target, plan, SampleReader.settingOf(rateOf(pool))))
+                .mapToObj(pool -> new ReaderPool(target, plan, plan.settingOf(rateOf(pool))))
                 .toList();
         this.probes = new ReaderPool(target, plan, "off");
     }
 
     private @Nullable Rate rateOf(int pool) {
-        return plan.autoError == null ? plan.samples.get(pool) : null;
+        return plan.autoError != null || plan.best ? null : plan.samples.get(pool);
     }
 
     /** Whether the query was refused because its estimate would mislead, or miss {@code minitable.max_error}. */

@@ -226,7 +226,7 @@ final class CorpusWorkload implements Phases {
         try {
             stamp = reader.read(statement.sql(), rate, rows, Evidence::cells);
         } catch (SQLException failed) {
-            String failure = failed.getSQLState() + ", " + statement.panel() + ", " + SampleReader.settingOf(rate);
+            String failure = failed.getSQLState() + ", " + statement.panel() + ", " + plan.settingOf(rate);
             long end = Recorder.nowMicros();
             run.measurements().record("  failed with " + failure + ":", end, end - start);
             if (failuresSeen.add(failure)) {

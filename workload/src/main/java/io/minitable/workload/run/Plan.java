@@ -81,6 +81,9 @@ public final class Plan {
     @Nullable
     Rate autoError;
 
+    @Option(names = "--best", description = "As --auto, but they take rougher figures where no sample meets the error.")
+    boolean best;
+
     @Option(names = "--burst", description = "All analysts refresh within the same second.")
     boolean burst;
 
@@ -156,5 +159,10 @@ public final class Plan {
 
     long pageNumber(long ownIndex) {
         return ownIndex * parts + part;
+    }
+
+    /** As {@code minitable.sample} takes it. Null is the automatic rate. */
+    String settingOf(@Nullable Rate sample) {
+        return sample != null ? sample.toString() : best ? "best" : "auto";
     }
 }

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,10 +26,16 @@ final class SampleReader implements AutoCloseable {
     private static final Pattern NOTICE =
             Pattern.compile("sample=(off|[\\d.]+)%?(?: by=\\S+)? watermark=(\\d+) age_ms=(\\d+) stale=(true|false)");
 
+    private static final Pattern ROUGH =
+            Pattern.compile("no sample meets minitable.max_error: the figures are within ([\\d.]+)%");
+
     private final Connection connection;
     private final Plan plan;
     private long minWatermark;
     private boolean pinned;
+
+    /** See {@link Event.Estimate}. It is of the last answer. */
+    private double blankAbove;
 
     interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
@@ -54,11 +59,6 @@ final class SampleReader implements AutoCloseable {
             connection.close();
             throw failed;
         }
-    }
-
-    /** As {@code minitable.sample} takes it. Null is the automatic rate. */
-    static String settingOf(@Nullable Rate rate) {
-        return Objects.toString(rate, "auto");
     }
 
     private void execute(String sql) throws SQLException {
@@ -99,7 +99,7 @@ final class SampleReader implements AutoCloseable {
             double value = row.getDouble(2);
             return new Event.Group(name, row.wasNull() ? Double.NaN : value);
         });
-        return new Event.Estimate(stamp, panel, groups);
+        return new Event.Estimate(stamp, panel, groups, blankAbove);
     }
 
     Event.Listing list(SampleName sample, Keys keys) throws SQLException {
@@ -149,6 +149,7 @@ final class SampleReader implements AutoCloseable {
                 into.add(reader.read(rows));
             }
             Matcher notice = findNotice(statement.getWarnings(), rate);
+            blankAbove = blankAboveIn(statement.getWarnings());
             return new Stamp(
                     notice.group(1),
                     Long.parseLong(notice.group(2)),
@@ -162,7 +163,17 @@ final class SampleReader implements AutoCloseable {
         }
     }
 
-    private static Matcher findNotice(SQLWarning first, @Nullable Rate rate) throws SQLException {
+    private static double blankAboveIn(@Nullable SQLWarning first) {
+        for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+            Matcher rough = ROUGH.matcher(String.valueOf(warning.getMessage()));
+            if (rough.find()) {
+                return Double.parseDouble(rough.group(1)) / 100;
+            }
+        }
+        return 0;
+    }
+
+    private Matcher findNotice(SQLWarning first, @Nullable Rate rate) throws SQLException {
         for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
             Matcher notice = NOTICE.matcher(String.valueOf(warning.getMessage()));
             if (notice.find() && (rate == null || notice.group(1).equals(Plan.percent(rate)))) {
@@ -172,7 +183,7 @@ final class SampleReader implements AutoCloseable {
                 throw new SQLException(warning.getMessage(), "72000");
             }
         }
-        throw new IllegalStateException("a read at " + settingOf(rate) + " came without its watermark");
+        throw new IllegalStateException("a read at " + plan.settingOf(rate) + " came without its watermark");
     }
 
     @Override

@@ -92,7 +92,7 @@ class CheckerTest {
 
     private static Event estimate(Panel.Measure measure, double value) {
         Panel panel = new Panel(Panel.Dimension.LANG, measure, null, null, 200, null, null, null, null, 0);
-        return new Event.Estimate(stamp("50", 3, 4), panel, List.of(new Group("eng", value)));
+        return new Event.Estimate(stamp("50", 3, 4), panel, List.of(new Group("eng", value)), 0);
     }
 
     private static Event sourceRead(String key, long second, Seen... rows) {
@@ -206,7 +206,7 @@ class CheckerTest {
     void anEstimateThatLacksAGroupFails() throws IOException {
         Event.Estimate right = (Event.Estimate) estimate(Panel.Measure.COUNT, 4);
 
-        assertFaults(List.of(Fault.WRONG_ESTIMATE), new Event.Estimate(right.stamp(), right.panel(), List.of()));
+        assertFaults(List.of(Fault.WRONG_ESTIMATE), new Event.Estimate(right.stamp(), right.panel(), List.of(), 0));
     }
 
     @ParameterizedTest
@@ -259,7 +259,7 @@ class CheckerTest {
         Panel panel = new Panel(Panel.Dimension.LANG, measure, "deu", null, null, null, null, null, null, 0);
         assertFaults(
                 right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
-                new Event.Estimate(stamp(percent, 8 + hosts, 9 + hosts), panel, List.of(new Group("deu", answer))));
+                new Event.Estimate(stamp(percent, 8 + hosts, 9 + hosts), panel, List.of(new Group("deu", answer)), 0));
     }
 
     @ParameterizedTest
@@ -271,6 +271,26 @@ class CheckerTest {
                 new Write(
                         firstKey(hash -> hash >= 0), Operation.PUT, page(700), Outcome.UNKNOWN, 0, SECOND, 2 * SECOND),
                 estimate(Panel.Measure.COUNT, count));
+    }
+
+    /** The sample then has one page each in English, German and French. Such a count is within 500%. */
+    @ParameterizedTest
+    @CsvSource({"eng, 0.25, true", "eng, 0, false", "eng, 5, false", "eng deu, 0.25, false"})
+    void aFewRoughFiguresMayBeBlankIfTheAnswerSaysSo(String blank, double blankAbove, boolean right)
+            throws IOException {
+        List<String> keys = IntStream.range(0, 100)
+                .mapToObj(number -> "de.example/" + number)
+                .filter(key -> Coverage.hash(key) >= 0)
+                .toList();
+        List<Group> groups = Stream.of("eng", "deu", "fra")
+                .map(language -> new Group(language, blank.contains(language) ? Double.NaN : 2))
+                .toList();
+        Panel panel = new Panel(Panel.Dimension.LANG, Panel.Measure.COUNT, null, null, null, null, null, null, null, 0);
+        assertFaults(
+                right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
+                put(new Seen(keys.get(0), 7, new Page(7, "host", "deu", "text/html", 200, 1, 0))),
+                put(new Seen(keys.get(1), 8, new Page(8, "host", "fra", "text/html", 200, 1, 0))),
+                new Event.Estimate(stamp("50", 8, 9), panel, groups, blankAbove));
     }
 
     /** The whole table then has two pages in English, and one each in German and French. */
@@ -286,7 +306,7 @@ class CheckerTest {
                 right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
                 put(new Seen("de.example/", 7, new Page(7, "host", "deu", "text/html", 200, 1, 0))),
                 put(new Seen("fr.example/", 8, new Page(8, "host", "fra", "text/html", 200, 1, 0))),
-                new Event.Estimate(stamp("100", 8, 9), topTwo, groups));
+                new Event.Estimate(stamp("100", 8, 9), topTwo, groups, 0));
     }
 
     @Test
@@ -367,6 +387,6 @@ class CheckerTest {
 
         assertFaults(
                 Stream.ofNullable(fault).toList(),
-                new Event.Estimate(stamp(Stamp.SOURCE, timestamp, 7), panel, List.of(new Group("eng", count))));
+                new Event.Estimate(stamp(Stamp.SOURCE, timestamp, 7), panel, List.of(new Group("eng", count)), 0));
     }
 }
