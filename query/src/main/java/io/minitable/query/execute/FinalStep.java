@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A final query, taken apart into its {@link Probe probes} and its answer. Those of recent panels are remembered, so that a repeat gives
@@ -112,7 +111,8 @@ final class FinalStep {
             if (check.probe.measuresSpread()) {
                 execution.fetchOtherHalves();
                 try {
-                    return HalfSamples.of(execution.queryAll(check.summariesIn(Variant.subsets().reversed(), query)));
+                    return HalfSamples.of(execution.queryAll(
+                            check.summariesIn(Variant.subsets().reversed(), query)));
                 } catch (MinitableException failure) {
                     requireOfValues(failure);
                 }

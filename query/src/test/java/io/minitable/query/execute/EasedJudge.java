@@ -5,43 +5,64 @@ import io.minitable.simulation.Patch;
 /** A way to refuse less, as a change to the text of one production class. The {@link EstimatesGate} must fail with each. */
 enum EasedJudge {
     INTERVALS_A_FIFTH_NARROWER(
-            "intervals", "estimate.statistics.Counts", "+ normalQuantile /", "+ 0.8 * normalQuantile /"),
+            "intervals",
+            "intervals that hold",
+            "estimate.statistics.Counts",
+            "+ normalQuantile /",
+            "+ 0.8 * normalQuantile /"),
     NO_ALLOWANCE_FOR_OUTLIERS(
             "intervals",
+            "intervals that hold",
             "estimate.statistics.Amounts",
             "public double sumHigh() {",
             "public double sumHigh() { if (true) return (values.sum() + 3 * Math.sqrt(values.squares())) / fraction;"),
     NO_TEST_OF_BIAS(
-            "biased", "query.execute.FinalStep", "if (refusal.isPresent() && query.isExact()) {", "if (true) {"),
-    TWICE_MAX_ERROR("panels", "query.execute.AutomaticRate", "this.maxError =", "this.maxError = 2 *"),
-    NO_THOUGHT_OF_ABSENT_GROUPS("panels", "estimate.AbsentGroups", "return scaling.isJudged() &&", "return false &&"),
+            "biased",
+            "answered wrongly",
+            "query.execute.FinalStep",
+            "if (refusal.isPresent() && query.isExact()) {",
+            "if (true) {"),
+    TWICE_MAX_ERROR(
+            "panels", "miss their limit", "query.execute.AutomaticRate", "this.maxError =", "this.maxError = 2 *"),
+    NO_THOUGHT_OF_ABSENT_GROUPS(
+            "panels", "far off", "estimate.AbsentGroups", "return scaling.isJudged() &&", "return false &&"),
     A_SAMPLES_MAXIMUM_FOR_THE_TABLES(
-            "panels", "estimate.PartialAnswers", "if (!scaling.isJudged() ||", "if (scaling != null ||"),
+            "panels", "far off", "estimate.PartialAnswers", "if (!scaling.isJudged() ||", "if (scaling != null ||"),
     FOUR_TIMES_AS_ROUGH(
             "rough",
+            "miss their limit",
             "query.execute.AutomaticRate",
             "this.roughest = auto.isBest() ?",
             "this.roughest = auto.isBest() ? 4 *"),
     ROUGH_CELLS_SHOWN(
             "rough",
+            "miss their limit",
             "query.execute.AutomaticRate",
             "blanks.forEach((column, rows) ->",
             "Map.<Integer, BitSet>of().forEach((column, rows) ->"),
-    ANY_FEW_CELLS_WILL_DO("rough", "query.execute.FigureErrors", "filter(_ -> isMostLeft &&", "filter(_ ->"),
-    HALVES_IN_PLACE_OF_TAILS("rough", "estimate.MissingIntervals", "amounts.add(estimate);", ""),
+    ANY_FEW_CELLS_WILL_DO("rough", "far off", "query.execute.FigureErrors", "filter(_ -> isMostLeft &&", "filter(_ ->"),
+    HALVES_IN_PLACE_OF_TAILS("rough", "miss their limit", "estimate.MissingIntervals", "amounts.add(estimate);", ""),
     HALVES_DESPITE_ABSENT_GROUPS(
-            "rough", "estimate.ScaleAggregates", "mayLackGroups ? new Constant", "false ? new Constant"),
+            "rough", "far off", "estimate.ScaleAggregates", "mayLackGroups ? new Constant", "false ? new Constant"),
     HALVES_WITH_THE_NORMAL_QUANTILE(
-            "halves", "query.execute.HalfSamples", "OptionalDouble.of(MARGIN_IN_ERRORS *", "OptionalDouble.of(1.96 *");
+            "halves",
+            "that hold",
+            "query.execute.HalfSamples",
+            "OptionalDouble.of(MARGIN_IN_ERRORS *",
+            "OptionalDouble.of(1.96 *");
 
     /** The section of the gate that catches it. */
     final String section;
 
+    /** A part of the name of the limit that it breaks. Another might fail without it. */
+    final String limit;
+
     @SuppressWarnings("ImmutableEnumChecker") // It is a record of texts.
     final Patch patch;
 
-    EasedJudge(String section, String className, String right, String wrong) {
+    EasedJudge(String section, String limit, String className, String right, String wrong) {
         this.section = section;
+        this.limit = limit;
         this.patch = new Patch(className, right, wrong);
     }
 }

@@ -43,7 +43,9 @@ class EstimatesGateTest {
                     .map(String::valueOf)
                     .filter(verdict -> verdict.startsWith("FAILS"))
                     .toList();
-            assertThat(failures).as("the failures among %s", verdicts).isNotEmpty();
+            assertThat(failures)
+                    .as("the failures among %s", verdicts)
+                    .anyMatch(failure -> failure.contains(judge.limit));
             failures.forEach(failure -> System.out.println(judge + " " + failure));
         }
     }

@@ -95,6 +95,12 @@ SELECT CASE WHEN moment < 300 THEN 9 ELSE region END, avg(score) FROM sales GROU
 SELECT CASE WHEN moment < 900 THEN 9 + moment % 3 ELSE region END, count(*), avg(online) FROM sales GROUP BY 1;
 
 -- rough: each is asked as the panels are, but under best.
+SELECT count(*) FROM sales;
+SELECT day, count(*) FROM sales WHERE day < 6 GROUP BY 1;
+SELECT aisle, avg(score) FROM sales GROUP BY 1;
+SELECT aisle % 12, sum(score) FROM sales GROUP BY 1;
+SELECT region, 100.0 * count(*) / sum(count(*)) OVER () FROM sales WHERE aisle < 6 GROUP BY 1;
+SELECT stars, count(*) FROM sales JOIN reviews USING (id) GROUP BY 1;
 SELECT count(*) FROM sales WHERE till < 3;
 SELECT count(*) FROM sales WHERE fraud = 1;
 SELECT count(*) FROM sales WHERE moment < 150;
@@ -106,6 +112,7 @@ SELECT till, count(*) FROM sales GROUP BY 1;
 SELECT till, avg(returned) FROM sales GROUP BY 1;
 SELECT least(till, 9) + (till >= 9)::int * aisle, avg(returned) FROM sales GROUP BY 1;
 SELECT CASE WHEN moment < 1200 THEN 100 + moment % 12 ELSE aisle END, avg(online) FROM sales GROUP BY 1;
+SELECT CASE WHEN moment < 4000 THEN 100 + moment % 22 ELSE aisle END, avg((moment >= 4000 AND till > 30 OR till < 30)::int) FROM sales GROUP BY 1;
 SELECT brand, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 15;
 SELECT region, sum(price) FROM sales GROUP BY 1;
 SELECT region, sum(reach) FROM sales GROUP BY 1;
@@ -115,9 +122,12 @@ SELECT day, avg(score) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 1;
 SELECT max(price) FROM sales;
 SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY day) t;
 SELECT min(n) FROM (SELECT count(*) AS n FROM sales GROUP BY day) t;
+SELECT count(*) FROM (SELECT day FROM sales GROUP BY day) t;
+SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY day, online) t;
 SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY aisle HAVING count(*) > 1000) t;
 SELECT word, count(*) FROM sales, regexp_split_to_table(region || ' ' || aisle, ' ') word GROUP BY 1;
 SELECT word, sum(prize) FROM sales, regexp_split_to_table(aisle || ' x', ' ') word GROUP BY 1;
+SELECT word, avg(CASE WHEN prize > 100 THEN 10 * prize ELSE prize END) FROM sales, regexp_split_to_table(till % 30 || ' ' || shop % 30, ' ') word WHERE aisle < 7 GROUP BY 1;
 SELECT aisle, avg(sum(prize)) OVER (ORDER BY aisle ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM sales GROUP BY 1;
 SELECT aisle, count(*)::float8 / lag(count(*), 1, 5000) OVER (ORDER BY aisle) FROM sales GROUP BY 1;
 SELECT region, avg((jsonb_build_object('n', moment) ->> 'n')::int) FROM sales GROUP BY 1;
