@@ -174,7 +174,14 @@ class StoredFormatsTest {
             String version = "SELECT cluster_version FROM minitable.nodes";
             assertThat(TestCluster.query(admin, version))
                     .containsExactly(List.of(Build.CURRENT.oldest().toString()));
+            Sql.execute(admin, "CREATE ROLE charts");
+            List<String> unknownToOldGateways = List.of(
+                    "ALTER ROLE charts SET minitable.sample = 'best'",
+                    "CREATE VIEW precise AS SELECT minitable_rate(), minitable_error(1)");
+            unknownToOldGateways.forEach(sql ->
+                    assertThatThrownBy(() -> Sql.execute(admin, sql)).hasMessageContaining("needs cluster version"));
             Sql.execute(admin, "CALL minitable.finish_upgrade('" + Build.NEWEST + "')");
+            Sql.execute(admin, unknownToOldGateways.toArray(String[]::new));
             assertThat(TestCluster.query(admin, version)).containsExactly(List.of(Build.NEWEST.toString()));
         }
     }

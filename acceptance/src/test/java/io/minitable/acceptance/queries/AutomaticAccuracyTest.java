@@ -253,11 +253,14 @@ class AutomaticAccuracyTest {
         return (double) figures.stream().filter(test).count() / Math.max(1, figures.size());
     }
 
-    /** Those that are at least a fifth of their column's largest, in the source. */
+    /** Those that are at least a fifth of their column's largest, in the source. A cell that is left blank has none. */
     private static List<Figure> largeFigures(List<List<String>> answer, List<List<String>> exact) {
         Map<String, double[]> truths = byLabel(exact);
         List<Figure> figures = new ArrayList<>();
         byLabel(answer).forEach((label, estimates) -> {
+            if (estimates.length == 0) {
+                return;
+            }
             assertThat(estimates).hasSameSizeAs(truths.get(label));
             IntStream.range(0, estimates.length)
                     .filter(i -> truths.values().stream()
