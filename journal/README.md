@@ -156,6 +156,7 @@ specification that it was built to. None of them is in this repository.
 - [Runs on many machines](real-machines.md)
 - [Twenty shards of real size](twenty-shards.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Twenty shards on one machine](twenty-shards-on-one-machine.md)
 - [The collector of sample servers and gateways](collectors.md)
 - [A thousand tablet servers](a-thousand-servers.md)
 - [The first minute, and answers that were sent old](the-first-minute.md)

@@ -23,10 +23,31 @@ Riders were twenty times as many as the script now makes, so a panel of five dis
 
 ## The choice
 
-ZGC with `-Xms` equal to `-Xmx`. It uses all the heap that it may have, so a node gets it only if it listens beyond loopback. A node on loopback shares its machine with the rest of its cluster,
+ZGC. It uses all the heap that it may have, so a node gets it only if it listens beyond loopback. A node on loopback shares its machine with the rest of its cluster,
 which covers the demo, local clusters and the tests with one rule. Looking at free memory instead would give nodes that start together the same answer, and a restarted node another collector.
 
-A start commits the heap on one thread. That took about a second for 3.5 GB, but 11 s of CPU for 6 GB that the virtual machine had never touched, which fits the stalls on twenty machines. A replica's twin serves meanwhile.
-The runs above did not touch the pages beforehand, so neither does the launcher. Committing in the background would need ZGC's own file, and was not built.
-
 The engine's [door](../docs/internals/memory.md#the-engines-door) took all of ZGC's young generation for garbage, though large arrays stay there for many cycles. It now counts what the last collection left.
+With that, `SmallHeapTest`'s four cases pass under ZGC in 384 MB. They were run by hand, and not without the change: the tests' clusters use G1.
+
+## A wrong first step: `-Xms`
+
+6ed00dc0 gave ZGC `-Xms` equal to `-Xmx`. Here that took a second for 3.5 GB, but once 11 s of CPU for 6 GB, which we put down to a crowded host. Twenty machines then ran it with 400 million rows and 14 GB, after G1 on the same ones.
+The code differed in more than the collector.
+
+| all 20 sample servers | G1 | ZGC with `-Xms` |
+| --- | --- | --- |
+| a start | a few seconds | **27 to 42 s** |
+| stops and stalls in the first minute of load: their sum; over 100 ms | 4.3 s; 1 | **19 s; 55** |
+| in a warm minute | 3.0 s; 1 | 0.02 s; none |
+| four gateways, in a warm minute | 1.4 s; 1 | under 0.01 s; none |
+
+The 55 were on five servers, within three seconds. ZGC had planned by the calm before the load, let 10 GB of garbage gather, and began too late. So a warm ZGC is far better, and both faults are in how it starts.
+
+| option | why not |
+| --- | --- |
+| A small `-Xms`, and growth on demand | That was the second run on twenty machines. The heap is a file that grows under one lock, at about 0.4 GB a second there. |
+| `fallocate` on that file, in the background | It takes the same lock. |
+| A collection every second | It limits the pages in use, but each has three safepoints, which are what is left of the stops. |
+| G1 again | Its warm stops were rare on these machines, but not on those of the third run. It stays one flag away. |
+
+**Chosen:** the node starts on 1 GB. A thread reads the rest of the heap's file, which supplies its pages without that lock. ZGC's soft limit follows the thread, so it collects rather than outrun it, and ends at three quarters of the heap, which leaves room for a burst.

@@ -99,6 +99,28 @@ So only scans without sums by group reach the target of 3 ns. A batch still make
 - **A short way for rows that equal their group's extreme**, as in `bool_or`: 6%, and taken out again.
 - **That cold code and first checks explain a first ask.** On a restarted cluster, the interpreter and C1 had about a tenth of the scan threads' samples. In the replay, stores that had just been opened cost 13% more, in one run.
 
+## A second pass, on the fourth corpus
+
+The same kind of replay ran 79 asks of `fourth-corpus` on 5 million rows, in a process for each version, side by side on crowded cores. Figures are the scan threads' CPU milliseconds, the best of ten turns, so only large ratios count. Checksums of the answers agreed.
+
+Its key is a city and a rising number, so each city has a block that straddles any window. The first panel on a column sorted all those blocks into indexes, for two thirds of its CPU. Where times follow the keys, the bounds of each 256 rows now do instead.
+
+| change | panel | before | after |
+| --- | --- | --: | --: |
+| Bounds of stretches in place of an index: 4 kB a block, not 137 | `marketplace_health` | 33 | 14 |
+| | `late_pickups_of_tag` | 32 | 19 |
+| | `payment_declines` | 37 | 21 |
+| A few thousand values no longer earn a dense run of 30 MB | `active_riders`, a short window | 89 | 67 |
+| Those two, no second writing of NULLs, and a small batch for one string | all 79: geometric mean | 1 | 0.99 |
+| | their allocation, MB | 1,065 | 894 |
+
+Not timed: windows on dates build no index, which was half of `signup_cohorts`, and the check after a start keeps the checksums that it used to throw away, which a cold server on twenty machines computed again for 4% of its CPU.
+
+**The ordinary panel did not move, again.** No method has over 7% of the profile. Copying and checking columns is 16%, and reading them in all a quarter to a half of most panels, at 1 to 2 ns a value. Fewer bytes would need a new format.
+After the rehearsal, a first ask costs 2.1 times a warm one (geometric mean). A quarter of its samples are in code that is interpreted or profiled, spread over hundreds of methods, so a longer rehearsal has no obvious aim.
+
+A warm server of 5 million rows allocated 99 MB a second before these changes: dense runs 14%, bitmaps of rows about 15%, the boxed rows of a join's side 10%, and batches for one string 5%. The bitmaps are left. Each pass over a block makes one of 8 kB, and sinks may keep it.
+
 ## Not done
 
 - Sums of floats and extremes have loops of their own. Exact sums of quotients are still computed anew under each filter.

@@ -79,6 +79,42 @@ The target of 2 s is far. In the second run the machine had no idle time, and th
 a second arrived, which pointed to the passes for the small bands. After that the queue stood at its 64 MB, and about 120,000 a second were applied. Write p99 was 234 ms before the pause and 358 ms
 after it, because of a stall of 250 ms every four or five seconds that is there with no fault too, and that we did not trace. Next would be one pass for both replicas, and more than one catch-up in flight.
 
+## Catching up, again
+
+`bench/catch-up` does the same to 500,000 rows of the built-in table, with three tablet servers. Each figure is one run, and an audit then found no mismatch. The writes alone take about five cores.
+
+| | cores | fresh after | CPU until then: sample servers; tablet servers |
+| --- | --: | --: | --- |
+| 255f98a1, under a profiler | 8 | 13.1 s | 38 s; 46 s |
+| the first three changes below, under a profiler | 8 | 6.5 s | 15 s; 28 s |
+| 255f98a1 | 14 | 4.1 s | |
+| all four, a7c13357 | 14 | 2.2 s | |
+| the same, under a profiler | 14 | 2.6 s | 10 s; 21 s |
+
+They were not timed one by one. The shares are of the first profile.
+
+1. **Finding the replaced versions was 35% of a sample server's CPU,** twice the encoding. The index is four fifths full, so a search passed a dozen slots, and reading each one's hash checked a kilobyte. A key's place among the block's fences now rules out nearly all
+   of those rows unread. Each change had also asked every short block through two pointers, and now compares with an array of times. The search fell from about 8 µs a change to 2.
+2. **The helpers had a background's priority,** though analysts wait for a backlog. Only snapshots have that now.
+3. **A tablet server read for one message at a time.** It now reads up to four tablets at once, while the replica takes a message in less time than its reading took. Many servers that feed one replica each stay at one.
+4. **The thread that applies changes also merged their blocks,** for a seventh of the CPU. Merges have their own.
+
+**What stands in the way:** 0.2 to 0.4 s pass before the first catch-up is applied, and then 380,000 changes a second arrive and are stored. A change costs its replica about 8 µs and its tablet server 5, so 14 cores could do it in about 1.5 s.
+But two fifths of a tablet server's CPU goes to compiling the path that it has never taken, each replica's changes are read apart, and the busiest server is by our estimate near its pace of 128 MB a second. We did not try a higher pace.
+
+## Why a backfill's chunks failed
+
+On [twenty shards](twenty-shards.md) a backfill read 2.3 billion rows where 1.6 were needed. A block of under 256 kB stayed in memory until it was merged or saved. Blocks stay there on a full disk too, and the store could not tell the two apart:
+at 16 MB it stopped merging, so as to leave the memory to changes, and at 64 MB it refused chunks and changes until its next checkpoint, up to 30 s later. The twin's scan went on meanwhile, and all of that was read again.
+
+The metrics of a later run on twenty machines show it. A store's memory stood still for 20 to 50 s with nothing in its intake, and then fell by 64 MB. That backfill had 4,367 failed chunks, and read 526 million rows of 400.
+Short blocks now get files once 8 MB wait. `CompactionTest` has the case, in which no merge happened before.
+
+**One machine hides it.** With three tablet servers the chunks are large, and the old code read 5.37 million rows of 5 with no failure, against 5.25 now. Many servers send small chunks.
+With `tablet.forward_message_bytes=256kB` the new code read 5.06 million with no failure, in 90 s on crowded cores. The old had not ended when we stopped it after over four minutes, and we lost its counts.
+
+Still to mend: a scan waits a second for both replicas from when it sent a chunk, not from the first answer, and chunks are sized to take up to a second.
+
 ## Restarting
 
 After a kill of both replicas, the processes listened in 2.5 to 4.0 s, and gave a fresh answer 3.5, 4.0, 3.7 and 3.0 s after that (4.7 s under analysts). The target is 3 s, and nothing was changed for it.
