@@ -16,6 +16,9 @@ public final class PairCounter {
     private static final int MOST_PAIRS = 2 * PairPage.CACHED_PAIRS;
     private static final int RECENT_BITS = 13;
 
+    /** A run may start with one value for 256 places. */
+    private static final int PLACES_FOR_A_PAIR = 128;
+
     private final @Nullable UnaryOperator<PairList> widener;
     private final PairList numbers = new PairList(false);
     private final PairList wideCodes = new PairList(true);
@@ -26,6 +29,9 @@ public final class PairCounter {
 
     private int listLimit = FIRST_PAIRS;
     private long pileLimit = 8L * MOST_PAIRS;
+
+    /** At least how many of the pile's pairs were distinct when it was last looked at. */
+    private long distinctInPile;
 
     /** With a widener, the codes are wide. Values may then still come as numbers, for which it gives the codes. */
     public PairCounter(@Nullable UnaryOperator<PairList> widener) {
@@ -81,6 +87,9 @@ public final class PairCounter {
         if (pile.pairCount() > pileLimit) {
             if (pile.isRepetitive()) {
                 pile = PairPile.of(widener != null, pile.summed(Workers.ALONE));
+                distinctInPile = pile.pairCount();
+            } else {
+                distinctInPile = pile.pairCount() / 2;
             }
             pileLimit = Math.max(pileLimit, 3 * pile.pairCount());
         }
@@ -129,6 +138,11 @@ public final class PairCounter {
                 }
             });
         }
+    }
+
+    /** A low guess at the distinct pairs so far, which costs nothing. It may be 0 for the first quarter of a million. */
+    public long fewestPairs() {
+        return distinctInPile + runs.sizeBytes() / PLACES_FOR_A_PAIR;
     }
 
     public long sizeBytes() {

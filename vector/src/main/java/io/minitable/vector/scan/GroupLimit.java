@@ -9,12 +9,10 @@ final class GroupLimit {
     /** With fewer groups than this, it is their states that are large, and partitions of groups would not help. */
     static final int MANY_GROUPS = 16 << 10;
 
-    /** A thread's lists and arrays for counting values take up to this, however few those are. */
-    private static final long COUNTING_BYTES = 6 << 20;
-
     private final long maxBytes;
     private final long maxValues;
     private final Map<Groups, Long> bytesByThread = new ConcurrentHashMap<>();
+    private final Map<Groups, Long> valuesByThread = new ConcurrentHashMap<>();
 
     /** The groups have to be {@linkplain PartitionedGroups partitioned}. */
     static final class Exceeded extends RuntimeException {
@@ -36,10 +34,20 @@ final class GroupLimit {
         }
     }
 
+    /** Threads may have the same values, and then a subscriber measures a read for nothing. */
+    private long valuesOfAllThreads(Groups groups) {
+        long own = groups.fewestValues();
+        if (own == 0) {
+            return 0;
+        }
+        valuesByThread.put(groups, own);
+        return valuesByThread.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** Checks one thread's groups, which have been given so many of at most {@code allRows}. */
     void check(Groups groups, long rows, long allRows) {
         if (maxValues > 0) {
-            requireWanted(groups.size(), Math.max(0, groups.countedBytes() - COUNTING_BYTES) / Long.BYTES, maxValues);
+            requireWanted(groups.size(), valuesOfAllThreads(groups), maxValues);
         }
         if (groups.size() < MANY_GROUPS) {
             return;

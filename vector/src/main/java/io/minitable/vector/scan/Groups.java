@@ -362,13 +362,13 @@ final class Groups {
         return bytes;
     }
 
-    /** The memory of the largest state of counted values. */
-    long countedBytes() {
-        long bytes = 0;
+    /** A low guess at the values that a scan has counted so far. */
+    long fewestValues() {
+        long count = 0;
         for (Accumulator accumulator : accumulators) {
-            bytes = Math.max(bytes, accumulator instanceof ValueTallies values ? values.sizeBytes() : 0);
+            count += accumulator instanceof ValueTallies values ? values.fewestPairs() : 0;
         }
-        return bytes;
+        return count;
     }
 
     /** About how many counted values a subscriber would be sent. */

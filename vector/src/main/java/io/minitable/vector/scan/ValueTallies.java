@@ -102,6 +102,11 @@ final class ValueTallies implements Accumulator {
         }
     }
 
+    /** A low guess at the pairs that a scan has counted so far. */
+    long fewestPairs() {
+        return counter == null ? 0 : counter.fewestPairs();
+    }
+
     /** The log, with a step for the rows that have come and gone since the last call. */
     PairLog log(Workers workers) {
         if (counter != null) {

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.minitable.vector.parallel.Workers;
+import java.util.SplittableRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,6 +54,21 @@ class PairsTest {
             assertThat(copy.equals(HashMultiset.create(rows))).isTrue();
             assertThat(log.sizeBytes()).isLessThan(4 * log.summed().sizeBytes() + (64 << 10));
         }
+    }
+
+    /** A shard gives up a large read by this guess, so it must come early, and not for values that only repeat. */
+    @ParameterizedTest
+    @CsvSource({"1000000000000, 1, true", "30000000, 1, true", "100000, 1, false", "30000, 1000003, false"})
+    void manyValuesAreNoticedWithinHalfAMillionRows(long distinct, long stride, boolean areMany) {
+        var random = new SplittableRandom(distinct);
+        var counter = new PairCounter(null);
+        for (int batch = 0; batch < 500; batch++) {
+            long[] values = random.longs(PairPile.BATCH_PAIRS, 0, distinct)
+                    .map(value -> value * stride)
+                    .toArray();
+            counter.add(new int[values.length], values, values.length, 1, 1);
+        }
+        assertThat(counter.fewestPairs() > 125_000).isEqualTo(areMany);
     }
 
     private static void count(PairCounter counter, List<Pair> rows, int sign, int[] numbers) {
