@@ -26,11 +26,16 @@ import org.jspecify.annotations.Nullable;
  */
 record LargeRead(
         Read.Partial read, long sampleRows, Rounds rounds, Layouts.Layout layout, long leastValues, Counter requests) {
-    /** Each further partition costs every shard a pass over its rows, and a request at each refresh. */
-    private static final int MAX_PARTITIONS = 32;
+    /**
+     * A partition takes up to this many times the least size. Each further one costs every shard a pass over its rows in a build, and over
+     * its changes in every refresh, so they are few and large: see journal/exchange.md.
+     */
+    private static final int SHARES = 4;
 
-    /** A partition by value takes up to this many times the least size. Several cores merge it. */
-    private static final int SHARES_BY_VALUE = 4;
+    private static final int MOST_BY_VALUE = 8;
+
+    /** A group takes twenty times the memory of a value, and one core reduces each partition. */
+    private static final int MOST_BY_KEY = 32;
 
     /** A limit that leaves fewer than one in so many groups spares more than owners would. */
     private static final int GROUPS_FOR_A_USED_ONE = 10;
@@ -53,8 +58,7 @@ record LargeRead(
         Gathering.Summarized wanted = summariesOf(read);
         return unlessRuledOut(keys, () -> {
             long values = layout.size(keys, () -> measureGroups(by)).values();
-            return owners(read.with(wanted), by, values, leastValues, MAX_PARTITIONS)
-                    .map(work);
+            return owners(read.with(wanted), by, values, MOST_BY_KEY).map(work);
         });
     }
 
@@ -65,7 +69,7 @@ record LargeRead(
                 : DistinctState.allOf(read, wanted).stream()
                         .map(state -> state.in(read.fragment(), wanted))
                         .toList();
-        long enoughGroups = MAX_PARTITIONS * leastValues / BucketSample.inAll(0) / shardCount() + EVEN_GROUPS;
+        long enoughGroups = MOST_BY_KEY * SHARES * leastValues / BucketSample.inAll(0) / shardCount() + EVEN_GROUPS;
         var bucket = BucketSample.of(
                 read.with(read.fragment().withAggregates(states)),
                 by,
@@ -98,21 +102,16 @@ record LargeRead(
         Fragment.Top top = read.fragment().top();
         return top != null && size.groups() / GROUPS_FOR_A_USED_ONE > top.count()
                 ? Optional.empty()
-                : owners(
-                                state.read(),
-                                state.value(),
-                                size.values(),
-                                SHARES_BY_VALUE * leastValues,
-                                Math.min(shardCount(), MAX_PARTITIONS))
+                : owners(state.read(), state.value(), size.values(), Math.min(shardCount(), MOST_BY_VALUE))
                         .map(owners -> new DistinctTotals(state, owners));
     }
 
     /** Their number is a power of two, so that gateways which have measured a little apart mostly agree. */
-    private Optional<Owners> owners(Read.Partial part, List<Scalar> by, long values, long valuesForEach, int most) {
+    private Optional<Owners> owners(Read.Partial part, List<Scalar> by, long values, int most) {
         if (values < leastValues) {
             return Optional.empty();
         }
-        int count = Integer.highestOneBit(Math.clamp(2 * Math.ceilDiv(values, valuesForEach) - 1, 1, most));
+        int count = Integer.highestOneBit(Math.clamp(2 * Math.ceilDiv(values, SHARES * leastValues) - 1, 1, most));
         requests.increment(count);
         return Optional.of(new Owners(rounds.shards(), part, by, count));
     }
