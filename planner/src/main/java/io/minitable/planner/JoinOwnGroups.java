@@ -23,6 +23,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -165,7 +166,9 @@ final class JoinOwnGroups {
     }
 
     private Optional<Forms> formsOf(Relation operator) {
-        if (groups.isCut()) {
+        if (operator instanceof Relation.Sort && onlyShowsTotals(operator)) {
+            return Optional.empty();
+        } else if (groups.isCut()) {
             return Optional.of(operator)
                     .filter(Aggregation.class::isInstance)
                     .flatMap(top -> overGroupsAlone((Aggregation) top))
@@ -198,6 +201,15 @@ final class JoinOwnGroups {
                                                 Binding.passThrough(groups.keyColumns()).stream(),
                                                 computed.bindings().stream())
                                         .toList()))));
+    }
+
+    /** {@link LimitBeforeWindows} reads such totals beside the list, which then stays the same read when they change. */
+    private boolean onlyShowsTotals(Relation sort) {
+        return groups.keyColumns().isEmpty()
+                && conditions.isEmpty()
+                && sort.scalars().stream()
+                        .map(chain::inline)
+                        .allMatch(key -> Collections.disjoint(Trees.variables(key), values.keySet()));
     }
 
     /** The operator over the join. The right input is asked for once every expression has been mapped. */

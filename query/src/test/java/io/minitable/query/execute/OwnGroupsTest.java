@@ -132,6 +132,16 @@ class OwnGroupsTest extends OnCrawlTables {
                 .isEqualTo(outcome(sql, () -> plainly(tables.surveyed(sql, "20%", 2))));
     }
 
+    /** As a side, the total would be a constant of the list's read, and every change of it would have the shards scan again. */
+    @Test
+    void aTotalThatATopListOnlyShowsIsReadBesideIt() {
+        String sql =
+                "SELECT url, count(*) OVER (), score / sum(score) OVER () FROM docs ORDER BY score DESC, url LIMIT 5";
+
+        assertThat(tables.prepare(sql, "50%").joinedPlan(1).orElseThrow().sides())
+                .isEmpty();
+    }
+
     @Test
     void aValueThatNoRowNeedsFailsNoQuery() {
         String sql =

@@ -222,6 +222,18 @@ class StepsTest {
         }
     }
 
+    @Test
+    void aSideMayTakeMostOfASmallCache() {
+        twins.reset(1 << 20);
+        twins.put(Pages.rows(random, 0, 600, Instant.EPOCH, 9));
+        Variable key = Columns.added(0, SqlType.BIGINT);
+        twins.plain.execute(
+                "CREATE OR REPLACE TEMP TABLE side AS SELECT range * 2 AS p" + key.id() + " FROM range(10000)");
+        var join = new Step.Join(false, List.of(new Step.Join.Key(expression("id"), false)), List.of(key), side());
+
+        assertAgree(List.of(join), List.of(key), "pages JOIN side ON p0 = p" + key.id(), 1);
+    }
+
     private static Broadcast side() {
         try (ResultCursor rows = twins.plain.query("FROM side")) {
             List<RowBatch> batches = new ArrayList<>();

@@ -72,6 +72,17 @@ class WideNumbersAndIntervalsTest {
         twin.check(fragmentOf(sql), false);
     }
 
+    /** As doubles, 1 / 49 * 49 is less than 1. */
+    @ParameterizedTest
+    @ValueSource(strings = {"=", "<>", "<", "<=", ">", ">="})
+    void floatingNumericsOfTwoColumnsAreComparedByFifteenDigits(String operator) {
+        twin.check(
+                RandomTable.fragmentOf(
+                        "SELECT flag, count(*) FROM t WHERE small / 49.0 * 49 %s (small::int + id %% 3 - 1) / 1.0 GROUP BY 1"
+                                .formatted(operator)),
+                false);
+    }
+
     private static Fragment fragmentOf(String sql) {
         BoundQuery query = Binder.bindQuery(
                 Parser.parseQuery(sql), new LoneTable(RandomTable.SCHEMA, Instant.EPOCH), Parameters.NONE);
