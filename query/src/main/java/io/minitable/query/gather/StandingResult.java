@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** What a gateway keeps of a read from one query to the next: its merged groups, and what it has learnt about how to ask for them. */
 final class StandingResult {
     /** Held by a {@link Visit}, and guards all the rest. */
-    final Lock lock = new ReentrantLock(true);
+    final ReentrantLock lock = new ReentrantLock(true);
 
     final NamedGroups named = new NamedGroups();
     final SpotCheck.Memory spotChecks = new SpotCheck.Memory();
@@ -82,6 +82,12 @@ final class StandingResult {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Whether it has the groups of some version, or a query is fetching them. It needs no lock, and may be out of date. */
+    boolean isKeptOrUnderWay() {
+        Copy groups = copy;
+        return groups != null && (groups.latest != null || lock.isLocked());
     }
 
     void noteLackOfRoom() {

@@ -125,7 +125,7 @@ public final class StandingResults {
     /** Whether the read would probably start from kept groups. */
     public boolean keeps(Read.Partial read) {
         ShapeCache<StandingResult>.Entry entry = cache.find(scopeOf(read), Shape.of(read.fragment()));
-        return entry != null && entry.value().copy != null;
+        return entry != null && entry.value().isKeptOrUnderWay();
     }
 
     public long sizeBytes() {

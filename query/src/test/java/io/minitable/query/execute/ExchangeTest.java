@@ -138,7 +138,7 @@ class ExchangeTest {
     private static String distinctCount(RandomGenerator random) {
         return pick(
                 random,
-                "count(DISTINCT " + pick(random, "id * 7", "at", "score", "cost", "bytes", "wei") + ")",
+                "count(DISTINCT " + pick(random, "id * 7", "at", "score", "cost", "bytes", "wei::text") + ")",
                 "count(DISTINCT " + pick(random, "visitor", "host || bytes", "nullif(host || id, 'h1' || id)") + ")",
                 "count(DISTINCT 1000000000 / (bytes - 1000)) FILTER (WHERE bytes <> 1000)",
                 "count(DISTINCT id * 7) FILTER (WHERE ok AND kind <> 'k2')");
@@ -337,6 +337,24 @@ class ExchangeTest {
         owners.resetCounts();
         new Gateway(5_000).check("SELECT ok, count(DISTINCT kind) FROM clicks GROUP BY 1");
         assertThat(shards.requests).hasValue(4);
+    }
+
+    /** One that did would pull its whole partition for every hedge. */
+    @Test
+    void anOwnerWhoseMergeHasFailedDoesNotPassForOneThatKeepsIt() {
+        load(5_000, new SplittableRandom(8));
+        String sql = "SELECT count(DISTINCT id * 7) FROM clicks";
+        var gateway = new Gateway(100);
+        gateway.check(sql);
+        owners = new LiveOwners(shards, memory, ROOMY);
+        shards.atReply = () -> {
+            throw SqlState.UNAVAILABLE.error("planted");
+        };
+        assertThatThrownBy(() -> gateway.check(sql)).hasMessage("planted");
+        shards.atReply = () -> {};
+        gateway.check(sql);
+        assertThat(owners.refreshes).isZero();
+        assertThat(owners.merges).isEqualTo(4);
     }
 
     @Test
