@@ -91,6 +91,7 @@ specification that it was built to. None of them is in this repository.
 - [Kernels in the Vector API](vector-kernels.md)
 - [New panels on a shard](new-panels.md)
 - [Counting values and merging groups by partition](counted-values.md)
+- [Merging large results on the sample servers](exchange.md)
 - [Repeats that still scanned, or fetched every row](repeats-that-scanned.md)
 - [Serving many panels: seats, priorities, cold code and memory](serving-many-panels.md)
 - [Panels on many shards](panels-on-many-shards.md)

@@ -35,7 +35,8 @@ class PartitionOwnersTest {
             try (var first = analystOn(cluster, 0);
                     var second = analystOn(cluster, 1)) {
                 check(cluster, first);
-                assertThat(answers(servers, "merge") + answers(servers, "refresh")).isGreaterThanOrEqualTo(4 * PANELS.size());
+                assertThat(answers(servers, "merge") + answers(servers, "refresh"))
+                        .isGreaterThanOrEqualTo(4 * PANELS.size());
                 double refreshes = answers(servers, "refresh");
                 change(cluster, second, 1);
                 check(cluster, second);
