@@ -51,3 +51,10 @@ The 55 were on five servers, within three seconds. ZGC had planned by the calm b
 | G1 again | Its warm stops were rare on these machines, but not on those of the third run. It stays one flag away. |
 
 **Chosen:** the node starts on 1 GB. A thread reads the rest of the heap's file, which supplies its pages without that lock. ZGC's soft limit follows the thread, so it collects rather than outrun it, and ends at three quarters of the heap, which leaves room for a burst.
+
+In one first minute of the set-up `real` on crowded cores (c578c8e0), the 14 GB were ready after 24 s, the node had started 18 s before that, at most 7.6 GB were in use, and no thread stalled for memory.
+
+## Local clusters
+
+Their heaps start at 32 MB. Starting at 3 GB cut a first minute's pauses from 92 to 19 on the sample server, but raised their sum from 0.8 to 1.3 s and the longest from 61 to 505 ms, and the gateway grew to 7.6 GB instead of 0.9.
+That was one run each, on crowded cores. Nothing spoke for a change.

@@ -9,7 +9,7 @@
 
 | question | options | chosen |
 | --- | --- | --- |
-| How to get many distinct values | Echoed replies, which depend on the merge's code. A larger range of riders. More distinct counts in one panel. | Five counts in `active_riders`. With twenty times the riders nearly each is seen once, and the panel was refused 72 times in 75. |
+| How to get many distinct values | Echoed replies, which depend on the merge's code. A larger range of riders. More distinct counts in one panel. | Five counts in `active_riders`. With twenty times the riders nearly each is seen once, and the panel was refused 56 times in 59 on the two larger samples. |
 | How many servers at the quick size | 20, or 8 with five replicas each | 8. Twenty JVMs each compile for about 30 s. On 6 cores, under 150 panels a second, they had not answered after two minutes, and threads took up to 690 ms to reach a safepoint. |
 | How to check distinct counts, which PostgreSQL cannot estimate | Ask again once the rows rest. Ask at the answer's watermark. | The second, with a filter that every row passes and no kept result has. It checks the very answer that was given under the faults, but against our own scan. |
 | How to measure other commits | A command in `lab`, or a script that uses only `bin/minitable` | The script. |
