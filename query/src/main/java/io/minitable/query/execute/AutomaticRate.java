@@ -165,9 +165,24 @@ final class AutomaticRate {
         }
     }
 
+    /** Nearly always every sample is ready, and asking would cost a round trip. A read fails if its own is not. */
     private Answer climb() {
+        if (memory.choice().isEmpty()) {
+            return climb(reads.ready(rates));
+        }
+        try {
+            return climb(rates);
+        } catch (MinitableException failure) {
+            List<Rate> ready = failure.is(SqlState.NOT_IN_PREREQUISITE_STATE) ? reads.ready(rates) : rates;
+            if (ready.equals(rates)) {
+                throw failure;
+            }
+            return climb(ready);
+        }
+    }
+
+    private Answer climb(List<Rate> ready) {
         Rate first = firstRate();
-        List<Rate> ready = reads.ready(rates);
         // If no sample is ready, a read of one says so in the usual way.
         Rate largest = ready.isEmpty() ? first : ready.getLast();
         boolean needsAllRows = gauged.get().gauges().isEmpty()

@@ -192,13 +192,13 @@ final class QueryRun implements AutoCloseable {
     }
 
     private Samples awaitSamples() {
-        TailFetcher.Scans tails = services.tails()
+        var choice = new WatermarkChoice(services.watermarks(), query.origins().rates(), context);
+        TailFetcher.Scans tails = choice.readingAheadOf(() -> services.tails()
                 .awaitScans(
                         query.estimates().inquiry(),
                         context.fixedWatermark(),
                         context.settings().maxStaleness(),
-                        context.cancellation());
-        var choice = new WatermarkChoice(services.watermarks(), query.origins().rates(), context);
+                        context.cancellation()));
         tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
         choice.awaitEarlierReads();
         PanelCost cost = asked.costAt(query.origins().largestRate());

@@ -1,5 +1,7 @@
 package io.minitable.query.execute;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Comparators;
@@ -42,7 +44,7 @@ final class WatermarkChoice {
     private final QueryContext context;
 
     private final ReadSettings settings;
-    private final long startNanos = System.nanoTime();
+    private long startNanos = System.nanoTime();
     private long patienceStartNanos = startNanos;
 
     /** A reading that was taken for this query a moment ago, and that its first attempt can use. */
@@ -90,6 +92,19 @@ final class WatermarkChoice {
         return context.fixedWatermark();
     }
 
+    /** Does something that must come before the watermark, and reads that meanwhile. If it takes long, the reading is dropped as too old. */
+    <T> T readingAheadOf(Supplier<T> wait) {
+        CompletableFuture<WatermarkReading> reading = fixed().isPresent() ? new CompletableFuture<>() : reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()));
+        CompletableFuture<Long> readNanos = reading.handle((_, _) -> System.nanoTime());
+        T result = wait.get();
+        startNanos = System.nanoTime();
+        renewPatience();
+        if (fixed().isEmpty() && startNanos - readNanos.getNow(startNanos) < NEGLIGIBLE_WAIT.toNanos()) {
+            justRead = requireReady(context.cancellation().await(reading));
+        }
+        return result;
+    }
+
     /** The watermarks as they are now, once they are beyond doubt or cover a fixed one. Fails with 55000 unless each table has a ready sample that is large enough. */
     WatermarkReading current() {
         if (fixed().isPresent()) {
@@ -111,7 +126,7 @@ final class WatermarkChoice {
             return;
         }
         long earlier = awaited.getAsLong();
-        WatermarkReading reading = current();
+        WatermarkReading reading = justRead == null ? current() : justRead;
         long endNanos = settings.markStale() ? startNanos + catchUpNanos() : giveUpNanos();
         while (lowest(reading) < earlier && endNanos - System.nanoTime() > 0) {
             reading = await(earlier, Duration.ofNanos(Math.min(endNanos - System.nanoTime(), catchUpNanos())));
@@ -128,7 +143,8 @@ final class WatermarkChoice {
 
     /** Gives the watermarks time to reach a timestamp that has just passed, and goes on whether or not they do. */
     void awaitBriefly(long timestamp) {
-        if (fixed().isEmpty()) {
+        if (fixed().isEmpty() && (justRead == null || !covers(justRead, timestamp))) {
+            justRead = null;
             await(timestamp, Collections.min(List.of(settings.maxStaleness(), REACH_THE_PRESENT)));
             renewPatience();
         }

@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.minitable.client.MinitableClient;
@@ -83,8 +84,10 @@ public final class TailFetcher {
                 fixedWatermark.orElse(cluster.clock().lowerBoundMicros() - USUAL_LAG_MICROS),
                 Patience.of(maxStaleness),
                 cancellation);
-        inquiry.limitedColumns().forEach(column -> scans.await(column, rounds(column, false)));
-        inquiry.columns().forEach(column -> scans.await(column, rounds(column, true)));
+        List<Runnable> waits = new ArrayList<>();
+        inquiry.limitedColumns().forEach(column -> waits.add(scans.begin(column, rounds(column, false))));
+        inquiry.columns().forEach(column -> waits.add(scans.begin(column, rounds(column, true))));
+        waits.forEach(Runnable::run);
         return scans;
     }
 
@@ -116,10 +119,19 @@ public final class TailFetcher {
             this.cancellation = cancellation;
         }
 
-        /** Without its tail a bound is open, and without limits a query is refused. So it waits for any scan that may end in time. */
-        void await(StoredColumn column, TailRounds rounds) {
-            answers.add(
-                    new Answer(column, rounds, roundWith(TailRounds.Round::isWhole, rounds, wantedSince, askedNanos)));
+        /**
+         * Begins a round, so that those of all columns run side by side, and gives the wait for it. Without its tail a bound is open, and without
+         * limits a query is refused. So that waits for any scan that may end in time.
+         */
+        Runnable begin(StoredColumn column, TailRounds rounds) {
+            CompletableFuture<TailRounds.Round> begun = rounds.begin(wantedSince);
+            return () -> {
+                TailRounds.Round first = cancellation.await(begun);
+                answers.add(new Answer(
+                        column,
+                        rounds,
+                        first.isWhole() ? first : roundWith(TailRounds.Round::isWhole, rounds, wantedSince, askedNanos)));
+            };
         }
 
         /** The first round that passes the test, or else the last before the patience that began at this time has run out. */

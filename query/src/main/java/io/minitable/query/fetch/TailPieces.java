@@ -1,5 +1,7 @@
 package io.minitable.query.fetch;
 
+import com.google.common.collect.ImmutableSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -53,7 +55,12 @@ final class TailPieces {
      */
     private record Versions(NavigableSet<Long> changes, Map<Long, ColumnTail> recent) {}
 
-    private record Piece(TailsReply reply, RangeSet<Key> keys) {}
+    /** @param isWholeReply whether no newer reply has any of its keys */
+    private record Piece(TailsReply reply, RangeSet<Key> keys, boolean isWholeReply) {
+        boolean has(TailRow row) {
+            return isWholeReply || keys.contains(Key.from(row.getKey()));
+        }
+    }
 
     /** Takes over the earlier one's decoded rows if they are the same. */
     TailPieces(TableSchema schema, int position, Collection<TailsReply> replies, @Nullable TailPieces earlier) {
@@ -65,11 +72,12 @@ final class TailPieces {
                 .toList()) {
             RangeSet<Key> keys = TreeRangeSet.create();
             reply.getRangesList().forEach(span -> keys.add(asRange(Messages.range(span))));
-            for (Range<Key> range : List.copyOf(keys.asRanges())) {
+            Set<Range<Key>> own = ImmutableSet.copyOf(keys.asRanges());
+            for (Range<Key> range : own) {
                 keys.removeAll(covered.subRangeSet(range));
             }
             if (!keys.isEmpty()) {
-                pieces.add(new Piece(reply, keys));
+                pieces.add(new Piece(reply, keys, own.equals(keys.asRanges())));
                 covered.addAll(keys);
             }
         }
@@ -149,7 +157,7 @@ final class TailPieces {
     private ColumnTail decodeAt(long timestamp) {
         List<TailRow> rows = pieces.stream()
                 .flatMap(piece ->
-                        piece.reply.getRowsList().stream().filter(row -> piece.keys.contains(Key.from(row.getKey()))))
+                        piece.reply.getRowsList().stream().filter(piece::has))
                 .filter(row -> TailRows.existsAt(row, timestamp))
                 .toList();
         ColumnTail tail =

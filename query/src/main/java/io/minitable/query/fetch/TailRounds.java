@@ -121,9 +121,16 @@ final class TailRounds {
 
     /** Blocks for a round that began just now or later, and whose replies were asked to reach back to the timestamp. */
     Round recent(long wantedSince, Cancellation cancellation) {
+        return cancellation.await(begin(wantedSince));
+    }
+
+    /** The same without blocking. */
+    CompletableFuture<Round> begin(long wantedSince) {
         long askedNanos = System.nanoTime();
-        Round round = cancellation.await(next(wantedSince, askedNanos));
-        return round.serves(wantedSince, askedNanos) ? round : cancellation.await(next(wantedSince, askedNanos));
+        return next(wantedSince, askedNanos)
+                .thenCompose(round -> round.serves(wantedSince, askedNanos)
+                        ? CompletableFuture.completedFuture(round)
+                        : next(wantedSince, askedNanos));
     }
 
     private synchronized CompletableFuture<Round> next(long wantedSince, long askedNanos) {
