@@ -1,5 +1,8 @@
 package io.minitable.query.fetch;
 
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
 import java.util.Set;
 import static java.util.Objects.requireNonNull;
@@ -38,7 +41,10 @@ import org.jspecify.annotations.Nullable;
 final class TailPieces {
     private static final int MAX_VERSIONS = 2;
 
-    private final List<Piece> pieces = new ArrayList<>();
+    
+    /** Newest first. */
+    private final List<Piece> pieces;
+
     private final TableSchema schema;
     private final int position;
     private final List<KeyRange> gaps;
@@ -66,10 +72,24 @@ final class TailPieces {
     TailPieces(TableSchema schema, int position, Collection<TailsReply> replies, @Nullable TailPieces earlier) {
         this.schema = schema;
         this.position = position;
-        RangeSet<Key> covered = TreeRangeSet.create();
-        for (TailsReply reply : replies.stream()
+        List<TailsReply> newestFirst = replies.stream()
+                .filter(reply -> reply.getRangesCount() > 0)
                 .sorted(Comparator.comparingLong(TailsReply::getThrough).reversed())
-                .toList()) {
+                .toList();
+        Optional<List<Piece>> alike = Optional.ofNullable(earlier).flatMap(known -> known.cutAlike(newestFirst));
+        RangeSet<Key> covered = TreeRangeSet.create();
+        this.pieces = alike.orElseGet(() -> cut(newestFirst, covered));
+        this.gaps = alike.isPresent() ? List.of() : gapsIn(covered);
+        this.lastMade = earlier == null ? new AtomicReference<>() : earlier.lastMade;
+        this.versions = earlier != null && earlier.keysByVersion().equals(keysByVersion())
+                ? earlier.versions
+                : Suppliers.memoize(this::findVersions);
+    }
+
+    /** Gives each reply the keys that no newer one has covered. */
+    private static List<Piece> cut(List<TailsReply> newestFirst, RangeSet<Key> covered) {
+        List<Piece> pieces = new ArrayList<>();
+        for (TailsReply reply : newestFirst) {
             RangeSet<Key> keys = TreeRangeSet.create();
             reply.getRangesList().forEach(span -> keys.add(asRange(Messages.range(span))));
             Set<Range<Key>> own = ImmutableSet.copyOf(keys.asRanges());
@@ -81,14 +101,29 @@ final class TailPieces {
                 covered.addAll(keys);
             }
         }
-        this.gaps = covered.complement().subRangeSet(asRange(KeyRange.ALL)).asRanges().stream()
+        return pieces;
+    }
+
+    private static List<KeyRange> gapsIn(RangeSet<Key> covered) {
+        return covered.complement().subRangeSet(asRange(KeyRange.ALL)).asRanges().stream()
                 .map(gap -> new KeyRange(
                         gap.lowerEndpoint(), gap.hasUpperBound() ? gap.upperEndpoint() : KeyRange.ALL.end()))
                 .toList();
-        this.lastMade = earlier == null ? new AtomicReference<>() : earlier.lastMade;
-        this.versions = earlier != null && earlier.keysByVersion().equals(keysByVersion())
-                ? earlier.versions
-                : Suppliers.memoize(this::findVersions);
+    }
+
+    /** Empty unless these pieces had all the keys without an overlap, and the replies have the same ranges. That spares sorting 20,000 tablets. */
+    private Optional<List<Piece>> cutAlike(List<TailsReply> replies) {
+        Map<ByteString, Piece> unmatched = new HashMap<>();
+        pieces.forEach(piece -> unmatched.put(piece.reply.getRanges(0).getStart(), piece));
+        List<Piece> alike = new ArrayList<>();
+        for (TailsReply reply : replies) {
+            Piece known = unmatched.remove(reply.getRanges(0).getStart());
+            if (known == null || !known.isWholeReply || !known.reply.getRangesList().equals(reply.getRangesList())) {
+                return Optional.empty();
+            }
+            alike.add(new Piece(reply, known.keys, true));
+        }
+        return Optional.of(alike).filter(_ -> gaps.isEmpty() && alike.size() == pieces.size());
     }
 
     private static Range<Key> asRange(KeyRange keys) {

@@ -33,8 +33,11 @@ import java.util.stream.Stream;
  * asked only who leads the keys that the last round lacked.
  */
 final class TailRounds {
-    /** A round serves for this long for each server, so a gateway makes at most 500 calls a second for a column. */
+    /** A round serves for this long for each server, so that a busy gateway makes few calls. */
     private static final Duration REUSE_PER_SERVER = Duration.ofMillis(2);
+
+    /** An older round would not reach the watermark that is taken next. Then only their running one at a time limits the rounds. */
+    private static final Duration LONGEST_REUSE = Duration.ofMillis(20);
 
     static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -91,7 +94,7 @@ final class TailRounds {
         }
 
         private boolean serves(long since, long askedNanos) {
-            return wantedSince <= since && askedNanos - startedNanos <= REUSE_PER_SERVER.toNanos() * leaders.size();
+            return wantedSince <= since && askedNanos - startedNanos <= Math.min(REUSE_PER_SERVER.toNanos() * leaders.size(), LONGEST_REUSE.toNanos());
         }
     }
 

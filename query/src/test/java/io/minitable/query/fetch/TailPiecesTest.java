@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
@@ -45,6 +46,19 @@ class TailPiecesTest {
         assertThat(split.tailAt(100).size()).isEqualTo(2);
         assertThat(split.holdsAt(200)).isTrue();
         assertThat(split.replies()).doesNotContain(parent);
+    }
+
+    @Test
+    void laterRepliesAreCutAsTheEarlierOnlyIfTheyHaveAllTheSameRanges() {
+        TailsReply left = reply(100, HALVES.getFirst(), 1);
+        TailPieces earlier = pieces(left, reply(101, HALVES.getLast(), 11));
+        Function<List<TailsReply>, TailPieces> next = replies -> new TailPieces(SCHEMA, 0, replies, earlier);
+
+        TailPieces same = next.apply(List.of(reply(200, HALVES.getFirst(), 1, 2), reply(150, HALVES.getLast(), 11)));
+        assertThat(List.of(150, 151)).map(same::holdsAt).containsExactly(true, false);
+        assertThat(same.tailAt(150).size()).isEqualTo(3);
+        assertThat(next.apply(List.of(left)).gaps()).containsExactly(HALVES.getLast());
+        assertThat(next.apply(List.of(reply(300, KeyRange.ALL, 1), reply(101, HALVES.getLast(), 11))).tailAt(101).size()).isEqualTo(1);
     }
 
     @Test
