@@ -53,7 +53,7 @@ public final class ColumnTail {
         Map<Long, Row> known = HashMap.newHashMap(kept.size());
         if (earlier != null) {
             earlier.rows.forEach(row -> known.put(row.id, row));
-            if (kept.size() == earlier.size() && kept.stream().allMatch(row -> known.containsKey(idOf(row)))) {
+            if (kept.size() == earlier.size() && kept.stream().allMatch(row -> known.get(TailRows.versionId(row)) instanceof Row same && same.weight == weightOf(row))) {
                 return earlier;
             }
         }
@@ -62,7 +62,7 @@ public final class ColumnTail {
         boolean hasNegative = false;
         boolean hasInfinite = false;
         for (TailRow row : kept) {
-            Row decoded = Objects.requireNonNullElseGet(known.get(idOf(row)), () -> decode(schema, row));
+            Row decoded = decode(schema, row, known.get(TailRows.versionId(row)));
             rows.add(decoded);
             omitted.addAll(row.getOmittedList());
             if (decoded.values[position] instanceof Number value) {
@@ -73,19 +73,23 @@ public final class ColumnTail {
         return new ColumnTail(rows, new Summary(omitted, typicalSizeOf(kept), hasNegative, hasInfinite));
     }
 
-    /** That the row was removed later makes no difference to a tail that has it. */
-    private static long idOf(TailRow row) {
-        return TailRows.id(
-                row.getRemovedAt() == 0 ? row : row.toBuilder().clearRemovedAt().build());
+    private static double weightOf(TailRow row) {
+        return 1 / TailRows.chance(row);
     }
 
-    private static Row decode(TableSchema schema, TailRow row) {
+    /** {@code known} is the same version of the row, perhaps with another weight. */
+    private static Row decode(TableSchema schema, TailRow row, @Nullable Row known) {
+        double weight = weightOf(row);
+        if (known != null) {
+            @Nullable Object[] values = known.values.clone();
+            values[values.length - 1] = weight;
+            return new Row(known.id, known.key, values, weight);
+        }
         Key key = Key.from(row.getKey());
-        double weight = 1 / TailRows.chance(row);
         List<@Nullable Object> values = new ArrayList<>(GeneratedColumns.decode(schema, key, row.getValue()));
         values.add(row.getCommitTimestamp());
         values.add(weight);
-        return new Row(idOf(row), key, values.toArray(), weight);
+        return new Row(TailRows.versionId(row), key, values.toArray(), weight);
     }
 
     private static double typicalSizeOf(List<TailRow> rows) {

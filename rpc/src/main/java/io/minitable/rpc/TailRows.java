@@ -1,5 +1,7 @@
 package io.minitable.rpc;
 
+import java.util.stream.Stream;
+import java.util.function.DoubleUnaryOperator;
 import static java.util.Comparator.comparingDouble;
 
 import io.minitable.protocol.TailRow;
@@ -26,7 +28,6 @@ public final class TailRows {
     /** The rows of infinite size may take this part of the room, on top of it. */
     private static final int ROOM_TO_INFINITE = 4;
 
-    /** A threshold is rounded up to one of so many values, and so stays the same while a few rows come and go. That leaves up to 4% of the room unused. */
     private static final int THRESHOLDS_AN_OCTAVE = 32;
 
     private TailRows() {}
@@ -55,11 +56,17 @@ public final class TailRows {
     }
 
     /** Tells the rows of one column's tail apart, and the versions of a row. The priority stands for the key, of whose hash it has 52 bits. */
+    public static long versionId(TailRow row) {
+        return mixed(Double.doubleToLongBits(row.getPriority()), row.getCommitTimestamp());
+    }
+
+    /** Equal only for rows that are equal in all their fields. */
     public static long id(TailRow row) {
-        long id = Double.doubleToLongBits(row.getPriority()) * MIXER;
-        id = (Long.rotateLeft(id, Integer.SIZE) + row.getCommitTimestamp()) * MIXER;
-        id = (Long.rotateLeft(id, Integer.SIZE) + row.getRemovedAt()) * MIXER;
-        return Long.rotateLeft(id, Integer.SIZE) + Double.doubleToLongBits(row.getThreshold());
+        return mixed(mixed(versionId(row), row.getRemovedAt()), Double.doubleToLongBits(row.getThreshold()));
+    }
+
+    private static long mixed(long hash, long more) {
+        return Long.rotateLeft(hash * MIXER, Integer.SIZE) + more;
     }
 
     public static int bytes(TailRow row) {
@@ -68,28 +75,45 @@ public final class TailRows {
 
     /** The rows of finite size and the others, each {@link #thinned} by themselves. */
     public static List<TailRow> thinnedApart(Collection<TailRow> rows, long maxBytes) {
+        return thinnedApart(rows, maxBytes, DoubleUnaryOperator.identity());
+    }
+
+    /**
+     * The same with about 4% more rows at most, since each threshold is rounded down to a fixed step. So it stays the same while a few rows come and
+     * go, and the other rows keep their {@linkplain #id ids}.
+     */
+    public static List<TailRow> thinnedSteadily(Collection<TailRow> rows, long maxBytes) {
+        return thinnedApart(rows, maxBytes, least -> {
+            double steps = Math.floor(THRESHOLDS_AN_OCTAVE * StrictMath.log(least) / StrictMath.log(2));
+            return Math.min(least, StrictMath.pow(2, steps / THRESHOLDS_AN_OCTAVE));
+        });
+    }
+
+    private static List<TailRow> thinnedApart(Collection<TailRow> rows, long maxBytes, DoubleUnaryOperator rounding) {
         List<TailRow> finite = new ArrayList<>();
         List<TailRow> infinite = new ArrayList<>();
         rows.forEach(row -> (Double.isFinite(row.getSize()) ? finite : infinite).add(row));
-        List<TailRow> kept = new ArrayList<>(thinned(finite, maxBytes));
-        kept.addAll(thinned(infinite, maxBytes / ROOM_TO_INFINITE));
+        List<TailRow> kept = new ArrayList<>(thinned(finite, maxBytes, rounding));
+        kept.addAll(thinned(infinite, maxBytes / ROOM_TO_INFINITE, rounding));
         return kept;
     }
 
-    /** The rows of the highest priority that fit, and at least one. Their new threshold is no lower than the first that is left out. */
+    /** The rows of the highest priority that fit, and at least one. The first to be left out is their new threshold. */
     public static List<TailRow> thinned(Collection<TailRow> rows, long maxBytes) {
+        return thinned(rows, maxBytes, DoubleUnaryOperator.identity());
+    }
+
+    private static List<TailRow> thinned(Collection<TailRow> rows, long maxBytes, DoubleUnaryOperator rounding) {
         List<TailRow> sorted = new ArrayList<>(rows);
         sorted.sort(comparingDouble(TailRow::getPriority).reversed());
         long bytes = 0;
         for (int i = 0; i < sorted.size(); i++) {
             bytes += bytes(sorted.get(i));
             if (bytes > maxBytes && i > 0) {
-                double least = sorted.get(i).getPriority();
-                double rounded = roundedUp(least);
-                boolean mayRound = rounded < sorted.getFirst().getPriority();
-                double threshold = mayRound ? rounded : least;
-                return sorted.subList(0, i).stream()
-                        .filter(row -> !mayRound || row.getPriority() > threshold)
+                double threshold = rounding.applyAsDouble(sorted.get(i).getPriority());
+                return Stream.concat(
+                                sorted.stream().limit(i),
+                                sorted.stream().skip(i).takeWhile(row -> row.getPriority() > threshold))
                         .map(row -> row.getThreshold() >= threshold
                                 ? row
                                 : row.toBuilder().setThreshold(threshold).build())
@@ -97,10 +121,5 @@ public final class TailRows {
             }
         }
         return sorted;
-    }
-
-    private static double roundedUp(double priority) {
-        double steps = Math.ceil(THRESHOLDS_AN_OCTAVE * StrictMath.log(priority) / StrictMath.log(2));
-        return Math.max(priority, StrictMath.pow(2, steps / THRESHOLDS_AN_OCTAVE));
     }
 }

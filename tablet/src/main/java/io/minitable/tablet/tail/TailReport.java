@@ -70,7 +70,7 @@ record TailReport(TailsReply.Builder reply, List<FollowedScan> loose) {
 
     private static List<TailRow> thinned(
             List<Part> parts, Function<TabletTail, Collection<TailRow>> rows, int maxBytes) {
-        return TailRows.thinnedApart(
+        return TailRows.thinnedSteadily(
                 parts.stream()
                         .flatMap(part -> rows.apply(part.scan.tail).stream()
                                 .filter(row -> part.keys.contains(Key.from(row.getKey()))))

@@ -148,7 +148,7 @@ class TabletTailTest {
             put(id, "", id < 1_000 ? 1e-9 : Double.NaN);
         }
         assertThat(TailRows.thinnedApart(tail.rows(AMOUNT), TailRows.MAX_BYTES / 2))
-                .hasSizeBetween(1_000 + 480, 1_000 + 512)
+                .hasSize(1_000 + 512)
                 .filteredOn(row -> row.getSize() == 1e-9 && TailRows.chance(row) == 1)
                 .hasSize(1_000);
         assertThat(tail.isDepleted()).isFalse();
