@@ -10,6 +10,7 @@ import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.SqlType;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;
 import io.minitable.vector.page.Encoding;
@@ -151,7 +152,7 @@ final class HolisticColumn extends AggregateColumn {
     }
 
     private static PackedDoubles packed(Column values, int from, int to) {
-        double[] numbers = new double[to - from];
+        double[] numbers = Heap.doubles(to - from);
         for (int row = from; row < to; row++) {
             numbers[row - from] = Double.longBitsToDouble(values.values()[row]);
         }
