@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,8 @@ public final class ColumnTail {
         Map<Long, Row> known = HashMap.newHashMap(kept.size());
         if (earlier != null) {
             earlier.rows.forEach(row -> known.put(row.id, row));
-            if (kept.size() == earlier.size() && kept.stream().allMatch(row -> known.get(TailRows.versionId(row)) instanceof Row same && same.weight == weightOf(row))) {
+            if (kept.size() == earlier.size()
+                    && kept.stream().allMatch(row -> isSame(row, known.get(TailRows.versionId(row))))) {
                 return earlier;
             }
         }
@@ -71,6 +71,10 @@ public final class ColumnTail {
             }
         }
         return new ColumnTail(rows, new Summary(omitted, typicalSizeOf(kept), hasNegative, hasInfinite));
+    }
+
+    private static boolean isSame(TailRow row, @Nullable Row known) {
+        return known != null && known.weight == weightOf(row);
     }
 
     private static double weightOf(TailRow row) {

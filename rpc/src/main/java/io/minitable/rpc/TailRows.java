@@ -1,13 +1,13 @@
 package io.minitable.rpc;
 
-import java.util.stream.Stream;
-import java.util.function.DoubleUnaryOperator;
 import static java.util.Comparator.comparingDouble;
 
 import io.minitable.protocol.TailRow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Priority sampling of a column's rows by the square of their size. The largest are kept for certain and the others by a

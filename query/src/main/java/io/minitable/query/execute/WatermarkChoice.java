@@ -1,7 +1,5 @@
 package io.minitable.query.execute;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Comparators;
@@ -20,6 +18,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the watermark for each attempt at one query. */
@@ -94,7 +94,9 @@ final class WatermarkChoice {
 
     /** Does something that must come before the watermark, and reads that meanwhile. If it takes long, the reading is dropped as too old. */
     <T> T readingAheadOf(Supplier<T> wait) {
-        CompletableFuture<WatermarkReading> reading = fixed().isPresent() ? new CompletableFuture<>() : reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()));
+        CompletableFuture<WatermarkReading> reading = fixed().isPresent()
+                ? new CompletableFuture<>()
+                : reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()));
         CompletableFuture<Long> readNanos = reading.handle((_, _) -> System.nanoTime());
         T result = wait.get();
         startNanos = System.nanoTime();

@@ -1,6 +1,5 @@
 package io.minitable.query.fetch;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.minitable.client.MinitableClient;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -130,7 +130,9 @@ public final class TailFetcher {
                 answers.add(new Answer(
                         column,
                         rounds,
-                        first.isWhole() ? first : roundWith(TailRounds.Round::isWhole, rounds, wantedSince, askedNanos)));
+                        first.isWhole()
+                                ? first
+                                : roundWith(TailRounds.Round::isWhole, rounds, wantedSince, askedNanos)));
             };
         }
 

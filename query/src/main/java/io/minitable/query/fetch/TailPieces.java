@@ -1,17 +1,14 @@
 package io.minitable.query.fetch;
 
-import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import java.util.Optional;
-import com.google.common.collect.ImmutableSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
@@ -24,10 +21,13 @@ import io.minitable.rpc.TailRows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 final class TailPieces {
     private static final int MAX_VERSIONS = 2;
 
-    
     /** Newest first. */
     private final List<Piece> pieces;
 
@@ -118,7 +117,9 @@ final class TailPieces {
         List<Piece> alike = new ArrayList<>();
         for (TailsReply reply : replies) {
             Piece known = unmatched.remove(reply.getRanges(0).getStart());
-            if (known == null || !known.isWholeReply || !known.reply.getRangesList().equals(reply.getRangesList())) {
+            if (known == null
+                    || !known.isWholeReply
+                    || !known.reply.getRangesList().equals(reply.getRangesList())) {
                 return Optional.empty();
             }
             alike.add(new Piece(reply, known.keys, true));
@@ -191,8 +192,7 @@ final class TailPieces {
 
     private ColumnTail decodeAt(long timestamp) {
         List<TailRow> rows = pieces.stream()
-                .flatMap(piece ->
-                        piece.reply.getRowsList().stream().filter(piece::has))
+                .flatMap(piece -> piece.reply.getRowsList().stream().filter(piece::has))
                 .filter(row -> TailRows.existsAt(row, timestamp))
                 .toList();
         ColumnTail tail =

@@ -94,7 +94,9 @@ final class TailRounds {
         }
 
         private boolean serves(long since, long askedNanos) {
-            return wantedSince <= since && askedNanos - startedNanos <= Math.min(REUSE_PER_SERVER.toNanos() * leaders.size(), LONGEST_REUSE.toNanos());
+            return wantedSince <= since
+                    && askedNanos - startedNanos
+                            <= Math.min(REUSE_PER_SERVER.toNanos() * leaders.size(), LONGEST_REUSE.toNanos());
         }
     }
 

@@ -148,13 +148,15 @@ class PreparerTest {
 
     @Test
     void theBoundsOfASumKeepTheirPlanAndTheirFinalStepWhileTheWindowMoves() {
-        String panel = "SELECT lang, minitable_high(sum(bytes)), minitable_low(avg(score)) FROM docs WHERE fetched BETWEEN '<' AND '>' GROUP BY 1";
+        String panel =
+                "SELECT lang, minitable_high(sum(bytes)), minitable_low(avg(score)) FROM docs WHERE fetched BETWEEN '<' AND '>' GROUP BY 1";
         PreparedQuery earlier = thirdRefresh(panel, "50%");
         PreparedQuery later = tables.surveyed(plans, at(panel, 7_200), "50%");
 
         assertThat(later.estimates().inquiry().columns()).hasSize(2);
         assertThat(later.reused().hasPlan()).isTrue();
-        assertThat(later.joinedPlan(2).orElseThrow().plan().finalQuery()).isSameAs(earlier.joinedPlan(1).orElseThrow().plan().finalQuery());
+        assertThat(later.joinedPlan(2).orElseThrow().plan().finalQuery())
+                .isSameAs(earlier.joinedPlan(1).orElseThrow().plan().finalQuery());
         assertThat(outcome(panel, () -> later))
                 .isEqualTo(outcome(panel, () -> tables.surveyed(at(panel, 7_200), "50%", 2)))
                 .isNotEqualTo(outcome(panel, () -> earlier));
@@ -164,7 +166,10 @@ class PreparerTest {
     void aConditionThatOnlyDuckDbComputesPicksTheSameRowsOfATail() {
         String panel = "SELECT ok, minitable_high(sum(bytes)) FROM docs WHERE %s GROUP BY 1";
 
-        assertThat(outcome(panel, () -> tables.surveyed(panel.formatted("cardinality(array_positions(ARRAY[lang], 'en')) = 1"), "50%", 2)))
+        assertThat(outcome(
+                        panel,
+                        () -> tables.surveyed(
+                                panel.formatted("cardinality(array_positions(ARRAY[lang], 'en')) = 1"), "50%", 2)))
                 .isEqualTo(outcome(panel, () -> tables.surveyed(panel.formatted("lang = 'en'"), "50%", 2)));
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.query.fetch;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
@@ -11,6 +10,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailsReply;
 import io.minitable.rpc.Messages;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class TailPiecesTest {
@@ -58,7 +58,10 @@ class TailPiecesTest {
         assertThat(List.of(150, 151)).map(same::holdsAt).containsExactly(true, false);
         assertThat(same.tailAt(150).size()).isEqualTo(3);
         assertThat(next.apply(List.of(left)).gaps()).containsExactly(HALVES.getLast());
-        assertThat(next.apply(List.of(reply(300, KeyRange.ALL, 1), reply(101, HALVES.getLast(), 11))).tailAt(101).size()).isEqualTo(1);
+        assertThat(next.apply(List.of(reply(300, KeyRange.ALL, 1), reply(101, HALVES.getLast(), 11)))
+                        .tailAt(101)
+                        .size())
+                .isEqualTo(1);
     }
 
     @Test
