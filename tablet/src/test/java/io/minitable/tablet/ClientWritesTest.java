@@ -1,5 +1,6 @@
 package io.minitable.tablet;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.minitable.tablet.Requests.TABLE;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.key;
@@ -136,6 +137,38 @@ class ClientWritesTest {
         cluster.until(() -> cluster.reports.stream().anyMatch(TabletServerReport::getDiskFull));
     }
 
+    private List<Table> manyWriters() {
+        return IntStream.range(0, 20)
+                .mapToObj(i -> MinitableClient.on(
+                                cluster.world.start("writer-" + i, Settings.defaults()),
+                                List.of(directory.self().getAddress()),
+                                ClientOptions.DEFAULTS)
+                        .table(new Catalog.Table(TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
+                .toList();
+    }
+
+    @Test
+    void aCallerThatWaitsBesideAStreamNeedsNoLongTurn() {
+        List<Table> writers = manyWriters();
+        var answers = new AtomicInteger();
+        for (int key = 2; key < 4_002; key++) {
+            if (key == 2_002) {
+                keepWriting(answers);
+            }
+            var _ = writers.get(key % writers.size()).write(put(key));
+            cluster.world.runFor(Duration.ofNanos(500_000));
+        }
+
+        assertThat(answers).as("in 125 long turns").hasValueGreaterThan(200);
+    }
+
+    private void keepWriting(AtomicInteger answers) {
+        table.write(put(0)).thenRun(() -> {
+            answers.incrementAndGet();
+            keepWriting(answers);
+        });
+    }
+
     @Test
     void aStreamOfWritesSharesLongTurnsWhichEndWithIt() {
         Timer syncs = cluster.leader(0)
@@ -144,14 +177,7 @@ class ClientWritesTest {
                 .get("minitable.replication.log.sync")
                 .timer();
         List<CompletableFuture<WriteResult>> results = new ArrayList<>();
-        List<Table> writers = IntStream.range(0, 20)
-                .mapToObj(i -> MinitableClient.on(
-                                cluster.world.start("writer-" + i, Settings.defaults()),
-                                List.of(directory.self().getAddress()),
-                                ClientOptions.DEFAULTS)
-                        .table(new Catalog.Table(
-                                TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
-                .toList();
+        List<Table> writers = manyWriters();
         long syncsBefore = 0;
         for (int key = 2; key < 4_002; key++) {
             syncsBefore = key == 2_002 ? syncs.count() : syncsBefore;

@@ -33,6 +33,8 @@ final class ProposalTurns {
     /** With fewer, the loop is mostly idle, and a long turn would cost each write more time than it saves the node CPU. */
     private static final int LEAST_REQUESTS_A_LONG_TURN = 8;
 
+    private static final int FEW_URGENT_WRITES = 16;
+
     private final Loop loop;
     private final ClusterClock clock;
     private final long shortestNanos;
@@ -44,6 +46,7 @@ final class ProposalTurns {
     private long commitNanos;
 
     private int writesInHand;
+    private int urgentInHand;
 
     /** The lead of the awaited requests over the others. */
     private int awaitedLead;
@@ -67,6 +70,10 @@ final class ProposalTurns {
     /** A turn leaves time for its entries to commit, and for their clients to send the next writes. */
     private long intervalNanos() {
         long nanos = shortestNanos;
+        // Long turns' commits are slow by design, and a few urgent writes between them cost little.
+        if (takesLongTurns() && urgentInHand <= FEW_URGENT_WRITES) {
+            return nanos;
+        }
         while (nanos < commitNanos + shortestNanos / 3 && nanos < MAX_STRETCH * shortestNanos) {
             nanos *= 2;
         }
@@ -75,7 +82,10 @@ final class ProposalTurns {
 
     /** Overlapping writes are the sign that waiting for more of them pays. */
     void track(CompletableFuture<?> write, boolean isAwaited, boolean isUrgent) {
-        if (!isUrgent) {
+        if (isUrgent) {
+            urgentInHand++;
+            write.thenRun(() -> urgentInHand--);
+        } else {
             longTurns.noteRequest();
         }
         awaitedLead = Math.clamp(awaitedLead + (isAwaited ? 1L : -AWAITED_FOR_EACH_OTHER), 0, JUDGED_REQUESTS);
@@ -87,10 +97,6 @@ final class ProposalTurns {
 
     /** Notes how long an entry takes that is proposed now, and is so small that its size plays no part. */
     void time(CompletableFuture<?> commit) {
-        if (syncHoldNanos() > 0) {
-            // The hold would stretch the short turns too.
-            return;
-        }
         long startNanos = loop.nanoTime();
         commit.thenRun(() -> {
             long tookNanos = Math.min(loop.nanoTime() - startNanos, MAX_STRETCH * shortestNanos);
