@@ -46,6 +46,7 @@ specification that it was built to. None of them is in this repository.
 - [Batches of conditional upserts, and hot counters](batched-upserts.md)
 - [Single statements, scattered batches, and a client of 600 servers](single-statements-and-scattered-batches.md)
 - [How the client orders, batches and retries](client-batching.md)
+- [A client that does not feed congestion](scarce-packets.md)
 - [A client that is restored with its memory](restored-clients.md)
 - [A client's order, and its retries under overload](client-order-and-overload.md)
 - [Writes through SQL](sql-writes.md)
@@ -65,6 +66,7 @@ specification that it was built to. None of them is in this repository.
 - [Checks between a write and its last copy](checking-stored-bytes.md)
 - [A disk that is really full](full-disk.md)
 - [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
+- [Reading clients' sockets once a turn](reading-in-turns.md)
 - [The tail of a write: hot keys, backfills and restarts](write-tail.md)
 - [Reads off the loop, and compaction debt](reads-off-the-loop.md)
 - [The store at 50 GB, balance by disk, and repair](full-servers.md)

@@ -1,6 +1,5 @@
 package io.minitable.tablet;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.minitable.tablet.Requests.TABLE;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.key;
@@ -50,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -143,7 +143,8 @@ class ClientWritesTest {
                                 cluster.world.start("writer-" + i, Settings.defaults()),
                                 List.of(directory.self().getAddress()),
                                 ClientOptions.DEFAULTS)
-                        .table(new Catalog.Table(TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
+                        .table(new Catalog.Table(
+                                TableDescriptor.newBuilder().setId(TABLE).build(), SCHEMA)))
                 .toList();
     }
 
