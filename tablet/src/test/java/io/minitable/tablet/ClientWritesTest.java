@@ -137,8 +137,9 @@ class ClientWritesTest {
         cluster.until(() -> cluster.reports.stream().anyMatch(TabletServerReport::getDiskFull));
     }
 
+    /** So many that each pauses for several turns between its writes, and none passes for a caller that waits. */
     private List<Table> manyWriters() {
-        return IntStream.range(0, 20)
+        return IntStream.range(0, 60)
                 .mapToObj(i -> MinitableClient.on(
                                 cluster.world.start("writer-" + i, Settings.defaults()),
                                 List.of(directory.self().getAddress()),
