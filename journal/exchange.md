@@ -47,7 +47,7 @@ A pass costs a build about 6 ns a row, mostly for reading the column through its
 
 ## In a cluster
 
-`bench/large-results.py --exchange-values 80000 --timeout 20`, with the code of 5043d0b8, once. It had 32 million rows in 16 shards, on four servers of 4 cores and 12 GB. The gateways shared 16 other cores, and the one that merged by itself had 20 GB.
+`bench/large-results.py --exchange-values 80000 --timeout 20`, once, with the exchange as in 5dcf63c9 and before hedges took milliseconds. It had 32 million rows in 16 shards, on four servers of 4 cores and 12 GB. The gateways shared 16 other cores, and the one that merged by itself had 20 GB.
 The setting was scaled with the rows, which gave 16 partitions by value and 32 by key. The ways took turns. The host kept the cores waiting for 15% of their CPU time. Times are milliseconds, in the order of the rounds, and a repeat follows a rewrite of 0.3% of the rows.
 
 | panel | way | new | first repeat | second repeat |
@@ -67,7 +67,7 @@ The setting was scaled with the rows, which gave 16 partitions by value and 32 b
 
 All 12 answers that both ways gave at one watermark were equal. The run's time ended before its pauses and its kill.
 
-**So owners win on new groups, by 1.2 to over 3 times, and lose on distinct ids and on most repeats, at this size.** Neither way meets 1 s, and owners miss 100 ms. The set-up is hard on them: the gateway had as many cores as all the servers together,
+**So owners win on new groups, by 1.15 to over 2.9 times, and lose on distinct ids and on most repeats, at this size.** Neither way meets 1 s, and owners miss 100 ms. The set-up is hard on them: the gateway had as many cores as all the servers together,
 a fifth of the values of the full size, and no network, and each core of a server had eight times the requests that it has among twenty. It also has no second gateway, whose builds are what owners save.
 The 2.2 s of a new count are not explained: by the table above its CPU is 0.5 s.
 
@@ -78,7 +78,7 @@ Two changes followed, and **neither was timed in a cluster.** There are now at m
 - **That a pass costs next to nothing.** That holds for a build. But a refresh is mostly the pass, so 16 partitions made it six times as dear.
 - **That measuring first was free.** One bucket's scan and round trip came before every new distinct count, and would have come before every top list. Now shards give up on a large read instead.
 - **That they could tell so by a thread's bytes.** Eight threads share ten million values, so by arithmetic the scan was nearly over. They now go by whether the first quarter of a million pairs repeat.
-- **That an owner may always fetch what the shards keep.** In the first minute on 400 million rows, recordings showed hedges reaching owners that kept nothing. Each pulled 20 MB, until one shard declined. Such an owner now declines at once.
+- **That an owner may always fetch what the shards keep.** In the first minute on 400 million rows, one server's recording showed it pulling a megabyte from most shards while others failed the request, again and again. The likely cause is hedges that reached owners which kept nothing. Such an owner now declines at once.
   It also used to give up after waiting 500 ms for another query's build, which can fail the rerun that makes a slow answer fresh.
 
 ## What stands in the way
