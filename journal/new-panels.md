@@ -119,6 +119,10 @@ Not timed: windows on dates build no index, which was half of `signup_cohorts`, 
 **The ordinary panel did not move, again.** No method has over 7% of the profile. Copying and checking columns is 16%, and reading them in all a quarter to a half of most panels, at 1 to 2 ns a value. Fewer bytes would need a new format.
 After the rehearsal, a first ask costs 2.1 times a warm one (geometric mean). A quarter of its samples are in code that is interpreted or profiled, spread over hundreds of methods, so a longer rehearsal has no obvious aim.
 
+`bench/panel-costs.py` then ran once on a restarted cluster of c578c8e0 with that table, on crowded cores. A first ask took **0.40** of the better peer's CPU on the 15 panels whose answers agreed, with only `surge_by_city` over 1.5, at 1.9.
+**That does not show the target to be met.** It is another corpus, the code before these changes was not run, and the peers' copy was a few minutes of churn old, which dropped short windows, our worst kind. The third corpus was not run again.
+The script had also taken a server's idle CPU from three seconds in which it still checked its blocks, and so once charged the shards nothing. It now takes the idlest of eight.
+
 A warm server of 5 million rows allocated 99 MB a second before these changes: dense runs 14%, bitmaps of rows about 15%, the boxed rows of a join's side 10%, and batches for one string 5%. The bitmaps are left. Each pass over a block makes one of 8 kB, and sinks may keep it.
 
 ## Not done
