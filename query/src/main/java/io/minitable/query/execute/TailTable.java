@@ -1,5 +1,7 @@
 package io.minitable.query.execute;
 
+import com.google.common.cache.CacheBuilder;
+import java.util.BitSet;
 import io.minitable.core.MinitableException;
 import io.minitable.estimate.ColumnTail;
 import io.minitable.planner.Origin;
@@ -35,9 +37,17 @@ import org.jspecify.annotations.Nullable;
  * <p>It applies a read's condition itself, as a shard does. So a panel's times stay out of its final step, which is then the same for every refresh.
  */
 final class TailTable {
+    private static final int MAX_PAGES = 64;
+
     private final List<ColumnTail> tails;
     private final List<@Nullable Object[]> rows;
     private final Map<Integer, Column> columns = new ConcurrentHashMap<>();
+
+    /** A window that has moved past no row gives the same page as before, and a final step then keeps all that it has computed from it. */
+    private final Map<Selection, Page> pages =
+            CacheBuilder.newBuilder().maximumSize(MAX_PAGES).<Selection, Page>build().asMap();
+
+    private record Selection(List<Integer> positions, BitSet rows) {}
 
     TailTable(List<ColumnTail> tails) {
         this.tails = tails;
@@ -57,7 +67,8 @@ final class TailTable {
                     .map(position -> columnAt(
                             position, read.table().columns().get(position).type()))
                     .toList();
-            return Feed.of(new Feed.Chunk.Columnar(new Page(rows.size(), wanted, selected, null)));
+            return Feed.of(new Feed.Chunk.Columnar(pages.computeIfAbsent(
+                    new Selection(read.positions(), BitSet.valueOf(selected)), _ -> new Page(rows.size(), wanted, selected, null))));
         } catch (Unsupported _) {
             List<@Nullable Object[]> passed = IntStream.of(Bitmaps.rows(selected))
                     .<@Nullable Object[]>mapToObj(rows::get)

@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import java.lang.ref.WeakReference;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A page that comes from outside. From its {@link History} it tells which rows differ from those of the last run. */
+/** A page that comes from outside. From its {@link History} it tells which rows differ from those of the last run. Without one all do, unless it is the very same page. */
 final class PageNode extends Node {
     private static final int MAX_STEPS = 8;
 
@@ -25,6 +26,7 @@ final class PageNode extends Node {
     private final Deque<Step> steps = new ArrayDeque<>();
 
     private @Nullable Page page;
+    private WeakReference<@Nullable Page> lastPage = new WeakReference<>(null);
     private @Nullable Object lineage;
     private long pageVersion;
 
@@ -80,6 +82,10 @@ final class PageNode extends Node {
     Changes update() {
         History history = page().history();
         flow.noteInput(page().rowCount());
+        if (history == null && lastPage.refersTo(page())) {
+            return Changes.NONE;
+        }
+        lastPage = new WeakReference<>(page());
         Changes changes = history == null || !history.lineage().equals(lineage) ? Changes.ALL : since(history);
         if (history == null || changes.isAll()) {
             steps.clear();

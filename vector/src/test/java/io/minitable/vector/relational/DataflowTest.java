@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,6 +128,24 @@ class DataflowTest {
 
         assertThat(touched[2]).isLessThan(touched[0] / 5);
         assertThat(touched[3]).isZero();
+    }
+
+    @Test
+    void aPageWithoutAHistoryIsReadAgainUnlessItIsTheSameObject() {
+        Relation query = bind("SELECT part, sum(n) FROM a GROUP BY 1 ORDER BY 1");
+        var groups = new ChangingGroups(8_000, 1);
+        UnaryOperator<Page> bare = page -> new Page(page.rowCount(), page.columns(), page.live(), null);
+        Page none = new ChangingGroups(0, 2).after(0);
+        var first = new Reads(bare.apply(groups.after(0)), none, () -> {});
+        var kept = new Dataflow();
+        var answer = run(kept, query, first);
+        run(kept, query, first);
+
+        assertThat(run(kept, query, first)).isEqualTo(answer);
+        assertThat(kept.rowsTouched()).isLessThan(100);
+
+        var second = new Reads(bare.apply(groups.after(3_000)), none, () -> {});
+        assertThat(run(kept, query, second)).isNotEqualTo(answer).isEqualTo(run(new Dataflow(), query, second));
     }
 
     @Test
