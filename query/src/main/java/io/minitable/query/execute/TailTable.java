@@ -1,7 +1,6 @@
 package io.minitable.query.execute;
 
 import com.google.common.cache.CacheBuilder;
-import java.util.BitSet;
 import io.minitable.core.MinitableException;
 import io.minitable.estimate.ColumnTail;
 import io.minitable.planner.Origin;
@@ -23,6 +22,7 @@ import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Projection;
 import io.minitable.vector.scan.Unsupported;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,8 +44,10 @@ final class TailTable {
     private final Map<Integer, Column> columns = new ConcurrentHashMap<>();
 
     /** A window that has moved past no row gives the same page as before, and a final step then keeps all that it has computed from it. */
-    private final Map<Selection, Page> pages =
-            CacheBuilder.newBuilder().maximumSize(MAX_PAGES).<Selection, Page>build().asMap();
+    private final Map<Selection, Page> pages = CacheBuilder.newBuilder()
+            .maximumSize(MAX_PAGES)
+            .<Selection, Page>build()
+            .asMap();
 
     private record Selection(List<Integer> positions, BitSet rows) {}
 
@@ -68,7 +70,8 @@ final class TailTable {
                             position, read.table().columns().get(position).type()))
                     .toList();
             return Feed.of(new Feed.Chunk.Columnar(pages.computeIfAbsent(
-                    new Selection(read.positions(), BitSet.valueOf(selected)), _ -> new Page(rows.size(), wanted, selected, null))));
+                    new Selection(read.positions(), BitSet.valueOf(selected)),
+                    _ -> new Page(rows.size(), wanted, selected, null))));
         } catch (Unsupported _) {
             List<@Nullable Object[]> passed = IntStream.of(Bitmaps.rows(selected))
                     .<@Nullable Object[]>mapToObj(rows::get)

@@ -1,6 +1,5 @@
 package io.minitable.vector.relational;
 
-import java.lang.ref.WeakReference;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -9,6 +8,7 @@ import io.minitable.vector.page.Encoding;
 import io.minitable.vector.page.History;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Unsupported;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
