@@ -41,11 +41,11 @@ final class Limits {
             isLoose |= value != null && witness == keyHash;
         }
 
-        TailsCopy.End copy() {
+        TailsCopy.End copy(boolean isOfPart) {
             return TailsCopy.End.newBuilder()
                     .setValue(new ValueRange(value, value).encode())
                     .setWitness(witness)
-                    .setIsLoose(isLoose)
+                    .setIsLoose(isLoose || (isOfPart && value != null))
                     .build();
         }
 
@@ -68,8 +68,9 @@ final class Limits {
         high.remove(keyHash);
     }
 
-    TailsCopy.ColumnCopy.Builder copy() {
-        return TailsCopy.ColumnCopy.newBuilder().setLow(low.copy()).setHigh(high.copy());
+    /** A copy for only some of its keys is loose, since it would never hear that a row among the others has gone. */
+    TailsCopy.ColumnCopy.Builder copy(boolean isOfPart) {
+        return TailsCopy.ColumnCopy.newBuilder().setLow(low.copy(isOfPart)).setHigh(high.copy(isOfPart));
     }
 
     void restore(Column column, TailsCopy.ColumnCopy copy) {

@@ -159,7 +159,7 @@ final class TableTails {
         FollowedScan scan = watch(replica);
         var _ = finish(scan, "merge", folder.call(() -> {
             try (view) {
-                scan.tail.restore(old.tail.copy(watched, 0));
+                scan.tail.restore(old.tail.copy(watched, old.range, 0));
                 view.range().after(watched).ifPresent(absorbed -> scan.tail.scan(view, absorbed));
                 return scan.tail.latestChange();
             }
@@ -235,7 +235,7 @@ final class TableTails {
         }
         long since = Math.max(scan.since, replica.tablet().unchangedSince());
         scan.fold(folder);
-        return folder.call(() -> scan.tail.copy(keys, since));
+        return folder.call(() -> scan.tail.copy(keys, scan.range, since));
     }
 
     /** Starts on a tablet that no replica has tails of, or else on the one whose worn scan is oldest, if it is time for that. */

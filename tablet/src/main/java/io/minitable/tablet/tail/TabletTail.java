@@ -148,11 +148,17 @@ final class TabletTail {
                 position -> tails.put(position, new Tails(new Tail(), new Tail(), new RemovedRows(this.maxBytes))));
     }
 
-    /** What it has of these keys, without the rows that were removed. {@code since} is the time of their tablet's last change. */
-    TailsCopy copy(KeyRange keys, long since) {
+    /**
+     * What it has of these keys, without the rows that were removed.
+     *
+     * @param scanned all the keys that it has rows of, which after a split are more
+     * @param since the time of their tablet's last change
+     */
+    TailsCopy copy(KeyRange keys, KeyRange scanned, long since) {
         TailsCopy.Builder copy = TailsCopy.newBuilder().setSince(Math.max(since, latestChange));
         limits.forEach((position, ends) -> {
-            TailsCopy.ColumnCopy.Builder column = ends.copy().setPosition(position);
+            TailsCopy.ColumnCopy.Builder column =
+                    ends.copy(!keys.equals(scanned)).setPosition(position);
             Tails both = tails.get(position);
             if (both != null) {
                 column.setFinite(both.finite.copy(keys)).setInfinite(both.infinite.copy(keys));

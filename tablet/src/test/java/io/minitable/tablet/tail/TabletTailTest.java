@@ -95,7 +95,7 @@ class TabletTailTest {
                 replayed.add(change);
             }
             if (i == 2_000) {
-                copy.restore(tail.copy(KeyRange.ALL, 0));
+                copy.restore(tail.copy(KeyRange.ALL, KeyRange.ALL, 0));
                 assertThat(copy.latestChange()).isEqualTo(i);
             }
         }
@@ -105,6 +105,19 @@ class TabletTailTest {
         assertThat(copy.limits(AMOUNT).range()).isEqualTo(tail.limits(AMOUNT).range());
         assertThat(copy.removed(AMOUNT).after(2_000))
                 .isEqualTo(tail.removed(AMOUNT).after(2_000));
+    }
+
+    @Test
+    void aCopyForOneHalfOfASplitHasOnlyItsRowsAndKnowsThatItsLimitsMayBeTooWide() {
+        put(1, "", 5.0);
+        put(20, "", 900.0);
+        var left = new TabletTail(SCHEMA, TailRows.MAX_BYTES);
+
+        left.restore(tail.copy(KeyRange.ALL.splitAt(Key.of(10L)).getFirst(), KeyRange.ALL, 0));
+
+        assertThat(left.rows(AMOUNT)).map(TailRow::getSize).containsExactly(5.0);
+        assertThat(left.limits(AMOUNT).range()).isEqualTo(tail.limits(AMOUNT).range());
+        assertThat(left.limits(AMOUNT).isLoose()).isTrue();
     }
 
     @Test
