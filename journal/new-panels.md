@@ -123,7 +123,7 @@ After the rehearsal, a first ask costs 2.1 times a warm one (geometric mean). A 
 **That does not show the target to be met.** It is another corpus, the code before these changes was not run, and the peers' copy was a few minutes of churn old, which dropped short windows, our worst kind. The third corpus was not run again.
 The script had also taken a server's idle CPU from three seconds in which it still checked its blocks, and so once charged the shards nothing. It now takes the idlest of eight.
 
-A warm server of 5 million rows allocated 99 MB a second before these changes: dense runs 14%, bitmaps of rows about 15%, the boxed rows of a join's side 10%, and batches for one string 5%. The bitmaps are left. Each pass over a block makes one of 8 kB, and sinks may keep it.
+A warm server of 5 million rows allocated 99 MB a second before these changes: dense runs 14%, bitmaps of rows about 15%, the boxed rows of a join's side 10%, and batches for one string 5%. With the other changes of those hours (c578c8e0) it allocated 76, in 15 s of other analysts. The bitmaps are left. Each pass over a block makes one of 8 kB, and sinks may keep it.
 
 ## Not done
 
