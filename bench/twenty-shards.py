@@ -16,6 +16,7 @@ Stages:
   paused   each sample server is stopped 0.27 times a second, for 350 ms on average
   stolen   half of each of the sample servers' cores is taken away, 10 ms at a time. It needs root.
   killed   a sample server is killed, and started again after the stage
+  split    a shard of the default corpus is split
   verify   PostgreSQL gives one answer of each panel and stage again, at its watermark
 
 PostgreSQL has no estimates of distinct values. So after each stage those are compared with first scans at their watermarks.
@@ -45,7 +46,7 @@ from pathlib import Path
 import faults
 
 RATES = ["1%", "0.1%", "0.01%"]
-STAGES = ["first", "warm", "steady", "paused", "stolen", "killed", "verify"]
+STAGES = ["first", "warm", "steady", "paused", "stolen", "killed", "split", "verify"]
 FIRST_PORTS = {"controller": 0, "tablet": 10, "gateway": 20, "sample": 100}
 
 ACTIVE_RIDERS = 'count(distinct "public"."trips"."rider_id") AS "count"'
@@ -307,6 +308,10 @@ class Benchmark:
                 victim = self.seeds.choice(cluster.names["sample"])
                 self.play(name, seconds * 3 // 4, lambda: nullcontext(cluster.stop([victim], signal.SIGKILL)))
                 cluster.start()
+            case "split":
+                keys = cluster.sql(f"SET minitable.sample = '{RATES[-1]}'", "SELECT city_id, trip_id FROM trips").stdout.split()
+                call = "CALL minitable.split_shard('trips', '{}', '{}')".format(*self.seeds.choice(keys).split("|"))
+                self.play(name, seconds * 3 // 4, lambda: nullcontext(cluster.sql(call).check_returncode()))
             case "verify":
                 self.ask_postgres()
 
