@@ -1,5 +1,7 @@
 # Standing results
 
+Versions have since been [named by their watermarks](differences.md), in place of the stamps and lineages below.
+
 ## The problem
 
 A shard refreshed a panel from its changes, and then sent all its groups again, a boxed row at a time, for the gateway to merge anew. On 4 million rows
