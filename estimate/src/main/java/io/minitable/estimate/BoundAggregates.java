@@ -175,10 +175,8 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
 
             Growth.Reach ofOneRow =
                     ofRow.columns().isEmpty() ? Growth.Reach.NONE : isLow ? ofRow.below() : ofRow.above();
-            if (!hasTails(ofRow) || (ofOneRow == Growth.Reach.UNKNOWN && isSum)) {
+            if (!hasTails(ofRow) || ofOneRow == Growth.Reach.UNKNOWN) {
                 return withoutTail(aggregate);
-            } else if (ofOneRow == Growth.Reach.UNKNOWN) {
-                return untracked(aggregate);
             } else if (ofOneRow == Growth.Reach.KNOWN) {
                 own.add(groupTail(aggregate, extreme, isSum, false));
                 hiddenInRows = surveyOfRows.map(survey -> hidden(survey, aggregate.side(), extreme));
@@ -209,7 +207,8 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     private Scalar withinLimit(Aggregate aggregate, Formula formula) {
         Scalar limit = scaling.kinds().limits().of(aggregate.arguments().getFirst(), aggregate.side());
         if (Scalars.isNull(limit)) {
-            return untracked(aggregate);
+            scaling.note(Caveat.UNKNOWN_TAIL);
+            return scaling.missingIntervals().untrackedBound(aggregate);
         }
         boolean isSum = formula != Formula.AVERAGE;
         Sampled values = sampled(aggregate);
@@ -352,11 +351,6 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     private Scalar withoutTail(Aggregate bound) {
         scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
         return new Constant(null, bound.type());
-    }
-
-    private Scalar untracked(Aggregate bound) {
-        scaling.note(Caveat.UNKNOWN_TAIL);
-        return scaling.missingIntervals().untrackedBound(bound);
     }
 
     private static Scalar signOf(Side side) {

@@ -56,8 +56,6 @@ final class AutomaticRate {
     private final QueryContext context;
     private final ReadSettings.Auto auto;
     private final double maxError;
-
-    /** The last resort shows a figure with this error, though it misses {@link #maxError}. */
     private final double roughest;
 
     /** What is chosen at a fixed watermark says little of the present. */
@@ -125,8 +123,8 @@ final class AutomaticRate {
         this.query = query;
         this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query.bound()));
         this.context = context;
-        this.maxError = auto.maxError().fraction().doubleValue();
-        this.roughest = auto.isBest() ? ReadSettings.Auto.ROUGHEST.fraction().doubleValue() : 0;
+        this.maxError = auto.maxFraction();
+        this.roughest = auto.roughest();
         this.isOfPresent = context.fixedWatermark().isEmpty();
         this.withoutSource = auto.ceiling() == null ? null : SourceBackoff.Cause.NOT_ALLOWED;
     }
@@ -278,7 +276,7 @@ final class AutomaticRate {
                     : precision.blanks(maxError, roughest).filter(_ -> !auto.isSaved());
             if (!isLastResort || blanks.isEmpty()) {
                 return new Rejected(
-                        RateRefusals.tooRough(auto, rate, precision, precision.culprit(maxError, roughest), answer),
+                        RateRefusals.tooRough(auto, rate, precision, answer),
                         blanks.isPresent());
             }
             showRough(answer, blanks.get(), precision);

@@ -34,7 +34,11 @@ final class FigureErrors {
     /** Whether a total is blank because the sample lacks its group. The other groups' margins allow for that one, if there are any. */
     private boolean hasBlank;
 
-    private record Figure(int row, double size, double margin) {
+    record Figure(int row, double size, double margin) {
+        boolean misses(double maxError, double leastSize, double roughest) {
+            return !(error(leastSize) <= maxError || error(0) <= roughest);
+        }
+
         double error(double leastSize) {
             return margin <= 0 ? 0 : margin / Math.max(size, leastSize);
         }
@@ -101,12 +105,12 @@ final class FigureErrors {
         return Math.max(worst(leastOfHeadline()), median() / MEDIAN_TO_HEADLINE);
     }
 
-    /** The row of the figure that has the worst error beside the headline. */
-    Optional<Integer> roughestRow() {
+    /** The figure that has the worst error beside the headline, among those that would be left blank if there are any. */
+    Optional<Figure> worstMiss(double maxError, double roughest) {
         double leastSize = leastOfHeadline();
         return figures.stream()
-                .max(Comparator.comparingDouble(figure -> figure.error(leastSize)))
-                .map(Figure::row);
+                .max(Comparator.comparing((Figure figure) -> figure.misses(maxError, leastSize, roughest))
+                        .thenComparingDouble(figure -> figure.error(leastSize)));
     }
 
     /**
@@ -119,7 +123,7 @@ final class FigureErrors {
         double leastSize = leastOfHeadline();
         var rows = new BitSet();
         figures.stream()
-                .filter(figure -> !(figure.error(leastSize) <= maxError || figure.error(0) <= roughest))
+                .filter(figure -> figure.misses(maxError, leastSize, roughest))
                 .forEach(figure -> rows.set(figure.row));
         List<Figure> blank =
                 figures.stream().filter(figure -> rows.get(figure.row)).toList();

@@ -13,7 +13,6 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link AutomaticRate} says when its largest sample will not do, and the source cannot be read. */
@@ -24,7 +23,7 @@ final class RateRefusals {
 
     /** A viewer of a chart sees only the message, so that names the figure. The hint has the remedies that need no {@code SET} first. */
     static MinitableException tooRough(
-            ReadSettings.Auto auto, Rate rate, Precision precision, Optional<FigureErrors> culprit, Answer answer) {
+            ReadSettings.Auto auto, Rate rate, Precision precision, Answer answer) {
         double error = precision.headlineError();
         String limit = auto.isBest()
                 ? "too few of any sample's figures are within "
@@ -33,10 +32,10 @@ final class RateRefusals {
         String reason = Double.isInfinite(error)
                 ? "even at %s the error has no bound%s"
                         .formatted(rate, precision.obstacle() == null ? "" : ", as " + precision.obstacle())
-                : "the least error is %s, at %s".formatted(percentOf(error), rate);
+                : auto.isBest() ? "the largest is " + rate : "the least error is %s, at %s".formatted(percentOf(error), rate);
         return SqlState.FEATURE_NOT_SUPPORTED.error(
                 limit + ": " + reason
-                        + culprit.map(errors -> "; " + placeOf(errors, precision, answer))
+                        + precision.culprit(auto.maxFraction(), auto.roughest()).map(errors -> "; " + placeOf(errors, auto, precision, answer))
                                 .orElse(""),
                 "Use wider filters, coarser groups or a HAVING that drops the rare ones, %s%s%sor SET minitable.sample = '%s' to get the estimate anyway."
                         .formatted(
@@ -57,7 +56,7 @@ final class RateRefusals {
     }
 
     /** Such as {@code column "mean" misses most where lang = "fi"}. Times are in UTC. */
-    private static String placeOf(FigureErrors errors, Precision precision, Answer answer) {
+    private static String placeOf(FigureErrors errors, ReadSettings.Auto auto, Precision precision, Answer answer) {
         List<Variable> columns = answer.columns();
         String figure = errors.gauge().shownIn().stream()
                 .findFirst()
@@ -67,7 +66,7 @@ final class RateRefusals {
                         errors.gauge().isHidden()
                                 ? "an estimate that orders or picks the rows"
                                 : "the estimate behind a bound");
-        String group = errors.roughestRow().stream()
+        String group = errors.worstMiss(auto.maxFraction(), auto.roughest()).stream().map(FigureErrors.Figure::row)
                 .flatMap(row -> answer.estimates().labelColumns().stream()
                         .filter(column -> column < columns.size()
                                 && precision.gauges().stream()

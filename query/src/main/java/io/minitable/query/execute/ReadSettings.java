@@ -42,6 +42,15 @@ public record ReadSettings(
         public Auto(Rate maxError, @Nullable Rate ceiling, boolean isBest) {
             this(maxError, ceiling, false, isBest);
         }
+
+        double maxFraction() {
+            return maxError.fraction().doubleValue();
+        }
+
+        /** The last resort shows a figure with this relative error, though it misses {@link #maxError}. */
+        double roughest() {
+            return isBest ? ROUGHEST.fraction().doubleValue() : 0;
+        }
     }
 
     Scrutiny scrutiny() {

@@ -32,8 +32,7 @@ enum EasedJudge {
             "rough",
             "miss their limit",
             "query.execute.AutomaticRate",
-            "this.roughest = auto.isBest() ?",
-            "this.roughest = auto.isBest() ? 4 *"),
+            "this.roughest =", "this.roughest = 4 *"),
     ROUGH_CELLS_SHOWN(
             "rough",
             "miss their limit",
