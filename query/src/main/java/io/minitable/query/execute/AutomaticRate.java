@@ -275,9 +275,7 @@ final class AutomaticRate {
                     ? Optional.of(Map.of())
                     : precision.blanks(maxError, roughest).filter(_ -> !auto.isSaved());
             if (!isLastResort || blanks.isEmpty()) {
-                return new Rejected(
-                        RateRefusals.tooRough(auto, rate, precision, answer),
-                        blanks.isPresent());
+                return new Rejected(RateRefusals.tooRough(auto, rate, precision, answer), blanks.isPresent());
             }
             showRough(answer, blanks.get(), precision);
         }

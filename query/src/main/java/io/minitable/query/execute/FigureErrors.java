@@ -117,7 +117,8 @@ final class FigureErrors {
      * The rows whose figures must be left blank, since they miss {@code maxError} even with the headline's allowance, and are rougher than {@code roughest} by their own size.
      *
      * <p>It is empty if too little would be left. More than half of the figures must be, in the first rows or in all, and of totals more than half of
-     * their sum: a pie without its largest slice is no rough picture but a wrong one. Nor may the choice of rows be in doubt.
+     * their sum: a pie without its largest slice is no rough picture but a wrong one. Nor may the choice of rows be in doubt. Unless rough figures are wanted, a column
+     * of small totals that are mostly noise is too little as well.
      */
     Optional<BitSet> blanks(double maxError, double roughest) {
         double leastSize = leastOfHeadline();
@@ -132,7 +133,7 @@ final class FigureErrors {
                 first.stream().filter(figure -> rows.get(figure.row)).count();
         boolean isMostLeft = (2 * blank.size() < figures.size() || 2 * blankAmongFirst < first.size())
                 && (!gauge.isTotal() || 2 * sumOf(blank) <= sumOf(figures))
-                && median() <= Math.max(MEDIAN_TO_HEADLINE * maxError, roughest);
+                && (roughest > 0 || median() <= MEDIAN_TO_HEADLINE * maxError);
         boolean areRowsSure = gauge.isHidden()
                 ? blank.isEmpty()
                 : !gauge.picksRows() || ROWS_TO_DOUBTFUL * blank.size() <= figures.size();

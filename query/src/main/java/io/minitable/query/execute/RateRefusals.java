@@ -22,8 +22,7 @@ final class RateRefusals {
     private RateRefusals() {}
 
     /** A viewer of a chart sees only the message, so that names the figure. The hint has the remedies that need no {@code SET} first. */
-    static MinitableException tooRough(
-            ReadSettings.Auto auto, Rate rate, Precision precision, Answer answer) {
+    static MinitableException tooRough(ReadSettings.Auto auto, Rate rate, Precision precision, Answer answer) {
         double error = precision.headlineError();
         String limit = auto.isBest()
                 ? "too few of any sample's figures are within "
@@ -32,10 +31,14 @@ final class RateRefusals {
         String reason = Double.isInfinite(error)
                 ? "even at %s the error has no bound%s"
                         .formatted(rate, precision.obstacle() == null ? "" : ", as " + precision.obstacle())
-                : auto.isBest() ? "the largest is " + rate : "the least error is %s, at %s".formatted(percentOf(error), rate);
+                : auto.isBest()
+                        ? "the largest is " + rate
+                        : "the least error is %s, at %s".formatted(percentOf(error), rate);
         return SqlState.FEATURE_NOT_SUPPORTED.error(
                 limit + ": " + reason
-                        + precision.culprit(auto.maxFraction(), auto.roughest()).map(errors -> "; " + placeOf(errors, auto, precision, answer))
+                        + precision
+                                .culprit(auto.maxFraction(), auto.roughest())
+                                .map(errors -> "; " + placeOf(errors, auto, precision, answer))
                                 .orElse(""),
                 "Use wider filters, coarser groups or a HAVING that drops the rare ones, %s%s%sor SET minitable.sample = '%s' to get the estimate anyway."
                         .formatted(
@@ -66,7 +69,8 @@ final class RateRefusals {
                         errors.gauge().isHidden()
                                 ? "an estimate that orders or picks the rows"
                                 : "the estimate behind a bound");
-        String group = errors.worstMiss(auto.maxFraction(), auto.roughest()).stream().map(FigureErrors.Figure::row)
+        String group = errors.worstMiss(auto.maxFraction(), auto.roughest()).stream()
+                .map(FigureErrors.Figure::row)
                 .flatMap(row -> answer.estimates().labelColumns().stream()
                         .filter(column -> column < columns.size()
                                 && precision.gauges().stream()

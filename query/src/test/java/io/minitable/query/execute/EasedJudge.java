@@ -29,10 +29,7 @@ enum EasedJudge {
     A_SAMPLES_MAXIMUM_FOR_THE_TABLES(
             "panels", "far off", "estimate.PartialAnswers", "if (!scaling.isJudged() ||", "if (scaling != null ||"),
     FOUR_TIMES_AS_ROUGH(
-            "rough",
-            "miss their limit",
-            "query.execute.AutomaticRate",
-            "this.roughest =", "this.roughest = 4 *"),
+            "rough", "miss their limit", "query.execute.AutomaticRate", "this.roughest =", "this.roughest = 4 *"),
     ROUGH_CELLS_SHOWN(
             "rough",
             "miss their limit",

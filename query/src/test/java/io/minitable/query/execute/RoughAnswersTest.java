@@ -111,6 +111,14 @@ class RoughAnswersTest extends OnShops {
     }
 
     @Test
+    void underBestAPieIsDrawnThoughItsThinSlicesAreNoise() {
+        String pie = "SELECT least(moment / 100, 9), count(*) FROM sales GROUP BY 1 ORDER BY 1";
+
+        assertRefused(pie, "no sample meets");
+        assertThat(best(pie)).isEqualTo(tables.run(pie, "20%", 1));
+    }
+
+    @Test
     void anAnswerIsRefusedIfItsBlanksWouldHoldMostOfATotal() {
         assertRefusedUnderBest(
                 "SELECT region, sum(CASE WHEN region = 3 THEN 500 * prize ELSE score END) FROM sales GROUP BY 1",
