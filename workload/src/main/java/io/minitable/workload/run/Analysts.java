@@ -115,10 +115,13 @@ final class Analysts implements Closeable {
         }
     }
 
-    /** The first line of the message without its numbers, so that refusals of one kind are counted together. */
+    /** The first line of the message without its numbers and the cell that it names, so that refusals of one kind are counted together. */
     private static String reasonOf(SQLException refusal) {
         String line = String.valueOf(refusal.getMessage()).lines().findFirst().orElse("");
-        return Ascii.truncate(line.replace("ERROR: ", "").replaceAll("\\d[\\d.]*", "N"), REASON_LENGTH, "...");
+        return Ascii.truncate(
+                line.replace("ERROR: ", "").replaceFirst("; .* misses.*", "").replaceAll("\\d[\\d.]*", "N"),
+                REASON_LENGTH,
+                "...");
     }
 
     /** Lists a random range of this part's keys in every ready sample, taking turns with the other parts. */
