@@ -115,6 +115,7 @@ specification that it was built to. None of them is in this repository.
 - [Rankings, lone groups and supports](rankings-and-lone-groups.md)
 - [Intervals that hold on skewed data](intervals.md)
 - [Outliers that no sample has](source-tails.md)
+- [Tails that outlive leaders](tails-on-every-replica.md)
 - [Bounds of ratios and other expressions](expression-bounds.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
 - [One account of a node's memory](memory-account.md)
@@ -128,6 +129,7 @@ specification that it was built to. None of them is in this repository.
 - [One compiler for scalars](scalars-in-java.md)
 - [Lanes: overload without collapse](lanes.md)
 - [Kept plans](kept-plans.md)
+- [One path for a panel, and what a repeat costs](one-path-for-a-panel.md)
 - [The automatic rate](automatic-rate.md)
 - [A gate for estimates](estimates-gate.md)
 - [Exact, bounded or refused](exact-or-refused.md)
