@@ -40,6 +40,7 @@ specification that it was built to. None of them is in this repository.
 - [One door for all that a replica drops](one-door.md)
 - [Zones](zones.md)
 - [One stalled server](stalled-servers.md)
+- [One late server](late-servers.md)
 
 **Writes and storage**
 

@@ -2,13 +2,18 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.protocol.Delivery;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRole;
 import io.minitable.simulation.VirtualNetwork;
+import io.minitable.simulation.VirtualNetwork.Packet;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A tablet server that is late, and never silent for long, loses its leaders until it is well. Where all are late, none does. */
 class LateLeaderTest {
     private static final String ELECTIONS = "replication.events elected tablet";
+    private static final String VERDICTS = "replication.events peer_late tablet";
 
     private final SampleScene scene = new SampleScene(12, Map.of("controller.balance", "on"), "100%");
     private final List<SimulatedNode> servers = scene.cluster.nodes(NodeRole.TABLET);
@@ -76,6 +82,32 @@ class LateLeaderTest {
     }
 
     @Test
+    @KnownBug(
+            value = "the first server to be starved is taken for late, though all soon are",
+            failsWith = "elections while all were starved")
+    void whereAllAreStarvedOneAfterTheOtherNobodyIsElected() {
+        long elections = scene.count(ELECTIONS);
+        for (int round = 0; round < 4; round++) {
+            servers.forEach(server -> starveFor(server, Duration.ofSeconds(2)));
+            scene.runSeconds(8);
+        }
+
+        assertThat(scene.count(ELECTIONS))
+                .as("elections while all were starved")
+                .isEqualTo(elections);
+    }
+
+    /** It begins within 400 ms, and stops the server for times with a long tail, as a crowded scheduler does. */
+    private void starveFor(SimulatedNode server, Duration time) {
+        RandomGenerator random = scene.world.random();
+        for (long nanos = random.nextLong(400_000_000); nanos < time.toNanos(); nanos += 5_000_000) {
+            scene.world.schedule(nanos, server.process()::pause);
+            nanos += (long) (random.nextExponential() * 60_000_000);
+            scene.world.schedule(nanos, server.process()::resume);
+        }
+    }
+
+    @Test
     void aFollowerThatHasJustHadAHiccupAgreesWithTheOthers() {
         SimulatedNode shaken = servers.getLast();
         shaken.pause();
@@ -87,6 +119,24 @@ class LateLeaderTest {
         scene.world.runFor(Duration.ofMillis(500));
 
         assertThat(leaders(late)).isZero();
+    }
+
+    @Test
+    void aDeliveryThatIsOverdueIsFollowedByAFewEmptyOnes() {
+        List<Packet> empty = new ArrayList<>();
+        scene.network.observe(packet -> {
+            if (packet.message().equals(Delivery.getDefaultInstance())
+                    && packet.from().equals(late.name())) {
+                empty.add(packet);
+            }
+        });
+        scene.runSeconds(1);
+        assertThat(empty).isEmpty();
+
+        scene.cluster.node("s1").pause();
+        scene.runSeconds(3);
+
+        assertThat(empty).hasSizeBetween(1, 6).allMatch(packet -> packet.to().equals("s1"));
     }
 
     @Test
@@ -111,7 +161,7 @@ class LateLeaderTest {
                 && !packet.to().equals(late.name()));
         long key = keyLedBy(late);
         Ailment.SYNCS_SLOWLY.strike.accept(scene.network, late);
-        scene.runUntil(() -> scene.count("replication.events peer_late tablet") >= 3);
+        scene.runUntil(() -> scene.count(VERDICTS) >= 3);
 
         for (int write = 0; write < 20; write++) {
             long startNanos = scene.world.nowNanos();
