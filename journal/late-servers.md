@@ -74,8 +74,8 @@ Each row adds to the last. These are single runs of six servers at 2,000 mutatio
 ## What stands in the way
 
 **All starved.** The busy loops start one after another, so for a moment one server really is the only late one. Its groups are then electing when the others slow down too. That is our reading: the runs' logs were not kept, but `LateLeaderTest` shows it as a known bug.
-There, six such onsets made 28 leaders if they were spread over 400 ms, and none if over 100 ms with shorter stops. Demanding that most servers be within half a tick, not a third of the delay, made 16. It was not timed, and is not in the product.
-Withdrawing verdicts once most servers are slow is untried. No rule can tell the first of many from the only one within 90 ms, so elections would have to be cheap under starvation too.
+There, six such onsets made 28 leaders if they were spread over 400 ms, and none if over 100 ms with shorter stops. Demanding that most servers be within half a tick, not a third of the delay, made 16. The product now has that rule, and withdraws all verdicts once most servers are slow.
+The test's four onsets still make 7. **Both rules came after the runs above, and are not timed on real processes,** where they may also delay a true verdict. No rule can tell the first of many from the only one within 90 ms, so elections would have to be cheap under starvation too.
 
 **Stuttering** is over the target, and not traced. Each stop of 40 ms is under the limit, so the verdict probably waits until a backlog has grown.
 

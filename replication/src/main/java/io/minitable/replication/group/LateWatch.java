@@ -44,7 +44,6 @@ final class LateWatch {
     private static final int LARGE_BYTES = 128 << 10;
     private static final int TIMES_THE_MEDIAN = 3;
     private static final int TIMES_ITS_OWN = 2;
-    private static final int TIMES_THE_LATEST = 3;
 
     /** A late peer has to stay under half the limit for so long. It doubles when the peer soon fails again, as under load it may. */
     private static final long FIRST_PROBATION_NANOS = Duration.ofSeconds(5).toNanos();
@@ -63,6 +62,10 @@ final class LateWatch {
     private final RecentPeak ownLatest = new RecentPeak(LATEST_PERIOD);
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
     private long limitNanos;
+
+    /** Then no verdict stands, since each would only bring more elections that take seconds. */
+    private boolean areMostSlow;
+
     private long checkedNanos;
 
     /** One run of a peer's process. */
@@ -164,7 +167,7 @@ final class LateWatch {
         long verdicts = peers.values().stream()
                 .filter(other -> other.lateIds.contains(peerId) && contacts.isHeard(other.node.getId()))
                 .count();
-        if (delayNanos > tickNanos && verdicts >= 2) {
+        if (delayNanos > tickNanos && verdicts >= 2 && areMostOnTime()) {
             markLate(peer, delayNanos);
         }
     }
@@ -219,13 +222,17 @@ final class LateWatch {
         peer.isUnconfirmed = false;
     }
 
-    /** When all become slow at once, the limit lags behind. So the delay must also be far above the others' latest. */
     private boolean standsOut(long delayNanos) {
         updateLimit();
+        return delayNanos > limitNanos && areMostOnTime() && hasRoom();
+    }
+
+    /** When all become slow at once, the limit lags behind, and an election would take seconds. */
+    private boolean areMostOnTime() {
         long nowNanos = loop.nanoTime();
         long ownNanos = ownLatest.note(0, nowNanos);
-        long othersNanos = Math.max(ownNanos, median(ownNanos, peer -> peer.latest.note(0, nowNanos)));
-        return delayNanos > Math.max(limitNanos, TIMES_THE_LATEST * othersNanos) && hasRoom();
+        return !areMostSlow
+                && Math.max(ownNanos, median(ownNanos, peer -> peer.latest.note(0, nowNanos))) <= tickNanos / 2;
     }
 
     private void markLate(Peer peer, long delayNanos) {
@@ -253,7 +260,8 @@ final class LateWatch {
         peers.entrySet().removeIf(entry -> {
             Peer peer = entry.getValue();
             boolean hasLeft = !isMember.test(entry.getKey());
-            if (contacts.isLate(entry.getKey()) && (hasLeft || loop.nanoTime() - peer.probationEndNanos > 0)) {
+            if (contacts.isLate(entry.getKey())
+                    && (hasLeft || areMostSlow || loop.nanoTime() - peer.probationEndNanos > 0)) {
                 contacts.setLate(entry.getKey(), false);
                 peer.lateTime = new LateTime(loop.nanoTime());
             }
@@ -268,6 +276,7 @@ final class LateWatch {
         var _ = ownLatest.note(delayNanos, nowNanos);
         long ownNanos = ownPeak.note(delayNanos, nowNanos);
         long medianNanos = median(ownNanos, peer -> peer.peak.note(0, nowNanos));
+        areMostSlow = medianNanos > 2 * tickNanos;
         limitNanos = tickNanos
                 + Longs.max(0, TIMES_THE_MEDIAN * (medianNanos - tickNanos), TIMES_ITS_OWN * (ownNanos - tickNanos));
     }
