@@ -66,6 +66,29 @@ The same ratio, averaged over about 16 requests, moves requests off a slow serve
 
 ## Measurements
 
+**Under pauses.** `bench/twenty-shards.py small --seconds 30 --stages steady,paused` ran on a quiet machine of 32 cores: two million rows in twenty shards on eight servers, with 300 analysts.
+Old and new alternated with the same three seeds. The first stage starts on cold JVMs, and is the second's only warm-up. Each run compared four distinct counts with first scans, and all agreed.
+PostgreSQL checked none of these runs. Times are in ms, and no run had a miss.
+
+| | before (6ed00dc0) | after (71eb5fd1) | target |
+| --- | --- | --- | --- |
+| paused: age p99 at 1% | 270; 664; 598 | 221; 418; 532 | 500 |
+| paused: dashboard p99 | 975; 1,106; 1,171 | 725; 487; 725 | 1,000 |
+| paused: a panel's median | 42; 47; 38 | 33; 32; 35 | |
+| paused: sample servers' cores | 3.9; 3.7; 3.2 | 3.2; 2.9; 3.1 | |
+| the first 30 s: age p99 | 4,293; 3,342; 4,751 | 2,212; 1,044; 1,745 | |
+| the first 30 s: dashboard p99 | 4,784; 5,702; 6,259 | 5,014; 3,686; 4,391 | |
+
+One run of three misses the age. Work on plans, joins and partitions lies between the two commits too, and differences and hedges were not timed apart. "Before" already has the two mended bugs
+of the merge's threads and the sides' weight, and its distinct counts are far smaller than those that gave 25 to 34 s. So this set-up understates what resending costs.
+
+One run of 1cf25598's changes, without hedged scans, on 12 cores had these stages: `warm,paused,killed`. Paused, its age p99 was 198 and its dashboard p99 1,016. In the 30 s after a kill they were 148 and 877.
+Its warm-up was overloaded and had 24 misses. An earlier run of 255f98a1, with another seed and one more stage before them, had 22 there, 442 and 999 paused, and **121 and 352 after the kill, which is better.**
+We did not find out why. The stage `split` has been run, but not timed.
+
+**The floor.** A server is stopped 9% of the time, so both replicas of a shard are for 0.8%, and those of some shard for about a sixth. The watermark then stands still too. By arithmetic, the slowest 1% of queries
+wait about 350 to 400 ms for the first of the two to wake. We infer that this is most of the remaining tail, and only a third replica would shorten it.
+
 **Counts, on real processes** (just before 71eb5fd1). One server of six, with 4 of 12 shards, was paused for 700 ms under a repeated distinct count: no whole answer followed. Two panels, one with a maximum,
 went through a split, a kill, a restart and another kill under updates: no whole answer, and each answer equalled the source's.
 
@@ -76,7 +99,7 @@ went through a split, a kill, a restart and another kill under updates: no whole
 | stamps (6ed00dc0) | 438 to 498 | 231 | 213 |
 | differences (just before 71eb5fd1) | 547 to 632 | 334 | 286 |
 
-So a small request costs about a quarter more, which we had not expected. The answer repeats its keys.
+So a small request costs about a quarter more, which we had not expected, and its answer repeats the keys. Under pauses the servers still use less CPU in all.
 
 ## What stands in the way
 
