@@ -49,6 +49,22 @@ decode 12,000. Now a server names the rows that the gateway has, by 8 bytes each
 Names need a threshold that stays the same, so I first rounded every threshold up. That left up to 4% fewer rows, and `IntervalCoverageTest` found one more cell cautious. Only what is sent is rounded now, and downwards, so
 the gateway thins to exactly the rows that it had before.
 
+### Measured
+
+`bench/repeats.py` repeats a panel back to back, on a million rows in one shard, while 0.3% of them are updated a minute. The figure is the gateway's CPU for a panel without its compiler threads, as the median and range of the later rounds.
+
+These two runs were on cores that other work crowded, one run each. They are not alike: the first had 4 rounds and its updates went through the same gateway, and the second had 36, and so a warmer JVM. Compare within a column.
+
+| ms | before (ebf607b0) | after (2f3403df) |
+| --- | --- | --- |
+| sum, at 10% | 3.3 (3.1 to 3.5) | 2.1 (1.8 to 2.2) |
+| sum, `auto` | 60 (53 to 67): 18 times | 4.8 (3.7 to 6.5): 2.3 times |
+| sum in a moving window, at 10% | 4.2 (3.3 to 5.1) | 2.3 (2.1 to 2.5) |
+| sum in a moving window, `auto` | 53 (52 to 55): 13 times | 5.4 (4.1 to 6.8): 2.3 times |
+
+The aim was twice. What is left is the round to the tablets' leaders, making the gauged query again, a wider read and final step, and each change of the tail. The parts' gains were not timed apart.
+A panel that comes once a minute nearly always finds its tail changed, and pays more than these.
+
 ## Parsing and binding stay
 
 A repeat is still parsed and bound. In two profiles of a gateway over twenty shards of 20 million rows, before this work and without the merges of distinct counts (1,364 and 1,817 stacks):
@@ -63,7 +79,7 @@ A repeat is still parsed and bound. In two profiles of a gateway over twenty sha
 | recognizing the repeat | 1.2 | 1.7 |
 | other | 23 | 10 |
 
-A cache by text would save at most that 6.5%, and nothing for tools that write times into the text, unless the binder were run on parameters and checked as the planner is. It was not built.
+On one shard they are 11%, with the updates and both rates of the run above. A cache by text would save at most that, and nothing for tools that write times into the text, unless the binder were run on parameters and checked as the planner is. It was not built.
 The planning is nearly all for filters that are no parameters: on a key's column, by a pattern, or on a column that comes through a subquery. In the third to sixth corpus that is 6 to 13 panels of about 40, each planned for the first two times that a value comes.
 
 ## The choice does not wait for a join's keys
