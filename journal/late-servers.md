@@ -104,3 +104,12 @@ Lowering a tablet server's compiler looks harmful, and was not kept. In the seco
 **Three times the capacity** (`--faults OVERLOAD`, three servers on four cores of their own, `700e8671`, one run, checked) is as before: the worst 10 s had 73% of the capacity of 154 puts a second.
 During the 40 s of the burst it was 86 to 98%. The worst came over two minutes later, while the backlog drained and 35,000 puts failed and were given again. In the simulator such clients send about ten times the bytes that are acknowledged.
 Requests that the tablet has no room for should be refused before they are sent, which is not built.
+
+## Seeds
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `7300eb1c`, from 4,000,000 | Stopped for want of cores, with no count | none reported |
+| `db997233`, from 4,000,000 | 100, with 1,371 verdicts of lateness | 0 |
+
+That is far short of the 10,000 that a change to replication should have.
