@@ -85,3 +85,9 @@ Under 3,000 analysts the panels took 230 ms, and the rest was the queue for the 
 - The 1% sample's backfill took 210 s.
 
 It took 138 core-hours, of which half was the load.
+
+## The second run's question
+
+Differences from any replica, hedges by what all shards show, owners for nearly unique keys and a heap that is readied in the background have only run on one machine.
+Do they take the tail off uneven machines, and shorten the first minute? Do 120 atomic `COPY`s now get through? And are the 1% sample's answers right?
+The same 28 machines are needed, and 624cb35c runs on them too, since machines differ from one day to the next.
