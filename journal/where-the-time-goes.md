@@ -90,4 +90,67 @@ It took 138 core-hours, of which half was the load.
 
 Differences from any replica, hedges by what all shards show, owners for nearly unique keys and a heap that is readied in the background have only run on one machine.
 Do they take the tail off uneven machines, and shorten the first minute? Do 120 atomic `COPY`s now get through? And are the 1% sample's answers right?
-The same 28 machines are needed, and 624cb35c runs on them too, since machines differ from one day to the next.
+That takes 28 machines again.
+
+## The second run (c3f01f4a)
+
+These were other machines, and 624cb35c did not run on them, so the comparison is rough: the gateways lost 0.6 to 1.8 cores to their hosts, where they had lost 0.25. The stages ran in this order, once each.
+
+| at 1%: missed, of all rates; age p50; p99; dashboard p99 | 624cb35c | c3f01f4a |
+| --- | --- | --- |
+| the first minute, with the same seed | 6; 134 ms; 8.0 s; 17 s | 1; 157 ms; 2.3 s; 12 s |
+| the next two | 1; 112; 301 ms; 4.8 s | none; 95; **885 ms; 5.2 s** |
+| 3,000 analysts | 3; 169 ms; 1.7 s; 28 s | none; 158; 586 ms; 6.1 s |
+| 300 again, with a new seed, for 90 s after 30 | | none; 118; **317 ms; 1.0 s** |
+| a sample server is killed, for 45 s | | none; 128; 369 ms; 1.0 s |
+
+**No target for an age or a dashboard is met.** The typical age is 6.5 times the limit.
+
+| mean ms at 1%, of the fourth row's 1,500 panels | typical | the slowest 1% |
+| --- | --: | --: |
+| answer age, at the gateway | 98 | 316 |
+| the watermark's age when shards were first asked at it | 64 | 91 |
+| panel time | 90 | 930 |
+| on the gateway, before the first round | 34 | 74 |
+| rounds | 1.5 | 4.5 |
+| until half of the shards had answered | 25 | 364 |
+| until 90% had | 38 | 545 |
+| until the last had | 48 | 662 |
+| on the gateway, between and after rounds | 7.5 | 194 |
+| the gateway's CPU, on the query's own thread | 6.5 | 140 |
+| **a shard among the first 90%:** computing | 4.6 | 131 |
+| sending: the network and both nodes' loops | 12.8 | 66 |
+| waiting for its turn | 1.3 | 6.2 |
+| held up: locks, the collector, the disk or the host | 1.1 | 38 |
+| waiting for the watermark, or for a replica that was asked first | 5.4 | 122 |
+| **the long tail, by what the last shard lost most on:** more work | 0.6 | 46 |
+| its turn | 1.1 | 0.8 |
+| being held up | 2.4 | 10 |
+| sending | 2.8 | 19 |
+| another replica that was asked first | 3.5 | 40 |
+
+The long tail fell from 28 ms to 10 for a typical panel, and no server caused more than 17% of it. The machines still mostly wait: a shard's used 1.1 cores in programs and 0.85 in the kernel, and a gateway 0.35.
+
+**The second row is worse than before, and the heap is the suspect.** Gateways' loops stalled for over 100 ms 67 times with no pause of the collector, and they spent more time in the kernel than in Java. A pivot over 30,000 groups
+took up to 12.6 s there. Asked by itself later, it took 543 ms when new and 94 repeated. The heaps had been readied 18 minutes earlier, and ZGC walks through 15 GB before it uses a page again. In the fourth row there was one such stall.
+So the host had probably taken the idle pages back. That is inferred, and a low soft limit on the heap is the thing to try.
+
+**Answers.** PostgreSQL gave 111 answers of the 0.01% sample again, from all three runs, and none differed. With the changes stopped, exact queries on 400 million rows confirmed 8 answers of the 1% sample in 200 s, and 30 were left unchecked.
+No check covers the owners' distinct counts at this size.
+
+**Open.**
+
+- The missed panel got no answer for 40 s, until its client gave up. A link from one gateway to a sample server had been taken for cut for 10 s meanwhile. It is not traced.
+- 120 atomic `COPY`s on cold servers still failed two of twenty loaders within two minutes, at about 330,000 rows a second. Each had waited for a key that "stayed locked by another commit", and no two shared a key.
+  By reading, an overloaded server lets a part lapse, the next attempt waits for that part to be discarded, and drains take the smallest part first.
+
+It took 120 core-hours.
+
+## What stands in the way
+
+1. **The watermark, which is two thirds of a typical age.** It is 44 to 82 ms old before a shard is asked, where the limit is 14. It passes eight hops, of which two wait for the slowest of twenty machines, and the tick was 25 ms in the first run.
+   The machines wait, so the coordination has to change. Gateways could take frontiers from the shards' answers, in place of the keeper's commit and read.
+2. **The wait before the first round,** 26 to 35 ms of a panel's 70 to 150, of which a few are CPU. By reading, it is the read of the watermark: two round trips, after those of the read in flight.
+3. **Sending,** which is three times a shard's work. A round trip of 2.2 ms takes 10 to 13 between loops that share their cores with the host.
+4. **New panels in the slowest 1%:** distinct counts by week, the pivot and the drivers' join, in 4.5 rounds. Their shards compute for a third of the wait.
+5. **The first minute,** with cold code and files.
