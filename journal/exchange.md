@@ -71,7 +71,7 @@ All 12 answers that both ways gave at one watermark were equal. The run's time e
 a fifth of the values of the full size, and no network, and each core of a server had eight times the requests that it has among twenty. It also has no second gateway, whose builds are what owners save.
 The 2.2 s of a new count are not explained: by the table above its CPU is 0.5 s.
 
-Two changes followed, and **neither was timed by itself.** There are now at most 8 partitions by value, and those by key are four times as large. And a shard gives up sooner, as the third guess below says.
+Two changes followed, and **neither was timed in a cluster,** not even in the run below. There are now at most 8 partitions by value, and those by key are four times as large. And a shard gives up sooner, as the third guess below says.
 
 ## At full size
 
@@ -81,7 +81,7 @@ and the second has all of this round's other changes too, so the difference is n
 | | first minute: runs; median; over 1 s; worst | the next two or three minutes |
 | --- | --- | --- |
 | before (624cb35c) | 26; 186 ms; 7; 4.2 s | 48; 58 ms; 4; 12.6 s |
-| with owners | 24; 221 ms; 4; 4.4 s | 39; 94 ms; 1; 1.2 s |
+| with up to 16 owners (c3f01f4a) | 24; 221 ms; 4; 4.4 s | 39; 94 ms; 1; 1.2 s |
 
 The tail fell, and the typical run rose, as the cost of a refresh predicts.
 
