@@ -135,6 +135,8 @@ specification that it was built to. None of them is in this repository.
 - [A gate for estimates](estimates-gate.md)
 - [Exact, bounded or refused](exact-or-refused.md)
 - [Near ties are a limit of the design](near-ties.md)
+- [Judging by cell, and the rate `best`](judging-by-cell.md)
+- [Intervals from halves of the sample](intervals-from-halves.md)
 - [Estimates from samples by site](estimates-by-site.md)
 - [Columns generated from the key](generated-columns.md)
 - [Looking keys up in joins](drilling-down.md)
