@@ -11,14 +11,14 @@ enum PlantedBug {
     APPLYING_CHANGES_AT_OR_BELOW_THE_FRONTIER(
             232, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
     ACCEPTING_A_GAP(20, "sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
-    ACCEPTING_AN_OLD_SNAPSHOT(238, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
+    ACCEPTING_AN_OLD_SNAPSHOT(3313, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
     FORGETTING_THE_FLOOR(
             82,
             "sample.replica.Coverage",
             "highestFloor, slowest.value(),",
             "Math.min(highestFloor, 0), slowest.value(),"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
-            189,
+            3124,
             "tablet.state.Capture",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
@@ -39,17 +39,17 @@ enum PlantedBug {
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            10879, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            2251, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
-            265,
+            1318,
             "tablet.state.Absorption",
             "Space.valueOf(chunk.getSpace()) != Space.STATE",
             "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE(
-            149, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
-    A_MISSING_FSYNC(2624, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
+            1749, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
+    A_MISSING_FSYNC(2626, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            624,
+            1812,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -58,27 +58,28 @@ enum PlantedBug {
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(779, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(
+            5439, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            1875, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
+            9943, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
     EVERY_LEADER_ON_ONE_BRANCH(7503, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
-    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(209, "control.Requests", "!request.hasPermit() || isShown", "true"),
+    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(3626, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            626,
+            630,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            504, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(1252, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            1314, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(878, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
-            495,
+            3983,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            3751,
+            2627,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
