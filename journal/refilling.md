@@ -91,7 +91,10 @@ after it, because of a stall of 250 ms every four or five seconds that is there 
 | all four, a7c13357 | 14 | 2.2 s | |
 | the same, under a profiler | 14 | 2.6 s | 10 s; 21 s |
 
-They were not timed one by one. The shares are of the first profile.
+On 32 cores of their own, in three alternating runs, 255f98a1 was fresh after 2.16, 2.20 and 2.25 s, and 058509ab after **1.70, 1.69 and 1.49 s.** So the target of 2 s is met there, and missed on 14 cores. The old code was far quicker there than the 5.7 and 6.1 s of other set-ups,
+so those are no baseline for this one. The later commit has other changes too: over the whole runs its write p99 was 159 to 221 ms against 256 to 340, but its median was 19 ms against 4.5, which we did not trace.
+
+The changes were not timed one by one. The shares are of the first profile.
 
 1. **Finding the replaced versions was 35% of a sample server's CPU,** twice the encoding. The index is four fifths full, so a search passed a dozen slots, and reading each one's hash checked a kilobyte. A key's place among the block's fences now rules out nearly all
    of those rows unread. Each change had also asked every short block through two pointers, and now compares with an array of times. The search fell from about 8 µs a change to 2.
