@@ -8,7 +8,23 @@ mutation went through every stage alone: a packet woke the loop, and a turn of 4
 
 **The target is missed.** Turns save about a quarter, and one log would add too little to pay for itself.
 
-These ran one after another on seven cores of their own, in a machine whose other cores were overloaded. Each cell has a run's three windows.
+Old (bd1343cf) and new (8805d2d4, which also has the elections against late servers) ran at the same moment on a 32-core machine with no other work, on eight cores each. Cells are the range of three runs with three windows each. All passed their checks.
+
+| three servers | old | new |
+| --- | --- | --- |
+| µs a mutation | 225 to 251 | 164 to 199 |
+| write p50; p99, ms | 5.6 to 7.3; 15 to 26 | 10 to 11; 18 to 31 |
+| point read p50, ms | 1.6 to 2.3 | 8.3 to 9.3 |
+| answer age p99, ms | 100, 82, 88 | 110, 99, 73 |
+| one waiting client beside that load: p50, ms | 5.2, 5.5, 4.6 | 7.2, 5.9, 6.6 |
+| 32 waiting clients: writes a second | 6,427, 7,433, 7,682 | 7,923, 8,111, 7,896 |
+| the same with batches of 100 | 74,300, 84,000, 80,600 | 66,200, 71,600, 69,900 |
+
+Six servers at 12,000 a second ran once, on twelve cores each: 361 to 389 µs became 265 to 274, where the target is 130. Their batches did 75,900 and 81,500 a second.
+
+**Batches on three servers are 11 to 15% slower,** in all three runs, and that is not traced. They now count as awaited, so a server may hurry their first requests into small entries. That is the first thing to test.
+
+Earlier, these ran one after another on seven cores of their own, in a machine whose other cores were overloaded. Each cell has a run's three windows.
 
 | | µs a mutation | write p50; p99, ms | 32 waiting clients: writes a second | batches of 100 |
 | --- | --- | --- | --- | --- |
@@ -102,4 +118,13 @@ Those two are the roofline of this protocol, and together exceed the target. Goi
 
 ## What it costs
 
-Writes that nobody waits for take up to 5 ms longer at the median, and point reads among them 5 to 8 ms. A caller that keeps a fixed window of writes in flight is not seen as waiting, and so has a lower rate if its server takes over 1,000 a second. That was not measured.
+Writes that nobody waits for take up to 5 ms longer at the median, and point reads among them 5 to 8 ms. A caller that keeps a fixed window of writes in flight is not seen as waiting, and so has a lower rate if its server takes over 1,000 a second. That was not measured, and neither were `import` and batches under `by_key`.
+
+In `bench/catch-up`, with 20,000 writes a second, one replica and every row sampled, the median write went from 4.3 to 4.9 ms (255f98a1) to 18.7 to 18.9 (058509ab), and p99 from 256 to 340 to 159 to 221. That is not traced either.
+By reading, a write whose row has to be loaded on another thread misses the turn that read it, and waits for a second one. A sampled write always needs its row. So would many writes on a store that is larger than its cache, which no run here had.
+Proposing such writes at the next short turn would mend that, for one more sync.
+
+## Checks
+
+300 new simulator seeds from 4901000 passed with the client's changes. Of 100 from 4900000 on the first form of the turns, seed 4900091 left two sample servers unhealthy after a rollback, a truncation and a force.
+The simulator's load is too light to begin turns, and its network has no sockets to leave unread. So turns have met faults only in the two runs with a stopped server above.
