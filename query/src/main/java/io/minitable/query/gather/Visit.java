@@ -33,6 +33,7 @@ import io.minitable.vector.standing.RowsAsChanges;
 import io.minitable.vector.standing.SummaryColumns;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Visit implements AutoCloseable {
     private static final int MAX_ROWS_PAUSE = 64;
+
+    /** A wrong replica may be lost before an audit finds it, and no later change would take its rows out of the groups. */
+    private static final long LONGEST_LIFE_MICROS = TimeUnit.HOURS.toMicros(1);
 
     /** An update that needs this share of the spare memory is a large build. */
     private static final int LARGE_SHARE = 16;
@@ -186,7 +190,9 @@ final class Visit implements AutoCloseable {
     }
 
     private boolean canUpdate(Copy copy, List<KeyRange> parts) {
-        return copy.latest != null && copy.earliestWatermark > shards.wrongUntil(read) && copy.groups.follow(parts);
+        return copy.latest != null
+                && copy.earliestWatermark > Math.max(shards.wrongUntil(read), shards.watermark() - LONGEST_LIFE_MICROS)
+                && copy.groups.follow(parts);
     }
 
     /** The kept groups if they can be updated, and otherwise empty ones. */

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -328,6 +329,18 @@ class StandingResultsTest {
         churn(20);
         gateway.check(sql);
         assertThat(gateway.answers("changes")).isEqualTo(3);
+    }
+
+    @Test
+    void wrongRowsThatNobodyReportsLeaveAResultWithinAnHour() {
+        String sql = "SELECT kind, count(*), sum(cost) FROM clicks GROUP BY 1";
+        load(2_000, new SplittableRandom(10));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        gateway.check(sql);
+        // The replica that has answered had other rows, and is lost before any audit.
+        shards.table = new LiveTable(2_000, new SplittableRandom(11));
+        shards.watermark += TimeUnit.HOURS.toMicros(1);
+        gateway.check(sql);
     }
 
     @ParameterizedTest
