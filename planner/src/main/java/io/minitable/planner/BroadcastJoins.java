@@ -257,7 +257,11 @@ public final class BroadcastJoins {
     private Optional<Relation> attach(
             Relation rows, JoinKind kind, Relation other, List<Scalar> conditions, List<Variant> variants) {
         var lateral = new Join(kind, rows, other, Scalars.and(conditions));
-        if (Pipeline.withSteps(lateral).isPresent()) {
+        // A series could be unnested for each row, but where it stands by itself an equality finds the row's match at once.
+        boolean isLookedUp = Trees.outerVariables(other).isEmpty()
+                && JoinKeys.of(conditions, other).partners().stream()
+                        .anyMatch(partner -> !Trees.variables(partner).isEmpty());
+        if (!isLookedUp && Pipeline.withSteps(lateral).isPresent()) {
             return Optional.of(lateral);
         }
         if (kind == JoinKind.INNER

@@ -143,6 +143,15 @@ class OwnGroupsTest extends OnCrawlTables {
     }
 
     @Test
+    void aCalendarThatIsJoinedByEqualityIsNotUnnestedForEachRow() {
+        String sql = "SELECT d, count(DISTINCT host) FROM " + DAYS
+                + " LEFT JOIN docs ON date_trunc('day', fetched) = d GROUP BY 1";
+
+        assertThat(tables.prepare(sql, "50%").joinedPlan(1).orElseThrow().sides())
+                .hasSize(1);
+    }
+
+    @Test
     void aValueThatNoRowNeedsFailsNoQuery() {
         String sql =
                 "SELECT count(CASE WHEN score < 0 THEN 1 / (m - m) END) FROM (SELECT score, avg(score) OVER (PARTITION BY lang) m FROM docs) t";
