@@ -257,7 +257,8 @@ public final class BroadcastJoins {
     private Optional<Relation> attach(
             Relation rows, JoinKind kind, Relation other, List<Scalar> conditions, List<Variant> variants) {
         var lateral = new Join(kind, rows, other, Scalars.and(conditions));
-        // A series could be unnested for each row, but where it stands by itself an equality finds the row's match at once.
+        // A series could be unnested for each row, but where it stands by itself an equality finds the row's match at
+        // once.
         boolean isLookedUp = Trees.outerVariables(other).isEmpty()
                 && JoinKeys.of(conditions, other).partners().stream()
                         .anyMatch(partner -> !Trees.variables(partner).isEmpty());

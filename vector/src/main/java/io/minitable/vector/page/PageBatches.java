@@ -10,6 +10,7 @@ import io.minitable.types.batch.RowBatchWriter;
 import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -105,7 +106,7 @@ public final class PageBatches {
                 } else if (dictionary != null && isBytes(cell, column.type())) {
                     int code = (int) column.values()[row];
                     int length = dictionary.length(code);
-                    scratch = scratch.length < length ? new byte[2 * length] : scratch;
+                    scratch = scratch.length < length ? Heap.bytes(2 * length) : scratch;
                     dictionary.copy(code, scratch, 0);
                     out.addBytes(position, scratch, 0, length);
                 } else {
