@@ -76,7 +76,7 @@ The [README](../README.md#known-issues) lists the open bugs. Two reviews list th
 - Writes that no caller awaits take about 5 ms longer. In the benchmark of catching up, with one replica, their median rose from 4.5 to 19 ms.
 - On one machine the exchange loses on distinct ids and on most repeats. The default of `gateway.exchange_values` has not been compared with none on many.
 
-**Next, for speed.** The watermark's age and its read, sending, new panels and the first minute, [in that order](where-the-time-goes.md#what-stands-in-the-way). One log for a leader's tablets, and refusing a burst before it is sent. [The slow kinds that are left](a-samples-own-groups.md#what-is-left).
+**Next, for speed.** The watermark's age and its read, sending, new panels and the first minute, [in that order](where-the-time-goes.md#what-stands-in-the-way). One log for a leader's tablets, and refusing a burst before it is sent. A round of tails asks every leader, which at 1,000 servers is about 14,000 calls a second for each gateway, by calculation. [The slow kinds that are left](a-samples-own-groups.md#what-is-left).
 
 **Not begun:** history, unsampled columns, the other features for applications, and the Java engine on tablets.
 
@@ -100,7 +100,7 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 
 - Only 100 simulator seeds have run since the last change to replication, where 10,000 are wanted. The three that failed earlier are mended, one of them by having the simulated operator step in.
 - No independent tester has tried late leaders, differences, the exchange or `best` under faults. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
-- The scripts of earlier releases' bugs have not been run again. Most gains were not timed apart.
+- The roll from 0.5.0, back and forward again kept all of 7,881 writes on 28b3f764. The scripts of earlier releases' bugs have not been run again. Most gains were not timed apart.
 - The README has about 1,550 words where 900 are wanted, and the users' pages about 27,000 where 26,000 are.
 
 **Smaller leads, from before 0.5.0.** They have not been checked against the new read path.
