@@ -29,7 +29,7 @@ PostgreSQL confirmed 111 answers of the 0.01% sample, and exact queries 8 of the
 | while all are starved | no election | **1.9 to 3.3 s, where it was 0.7 to 1.8.** The guard of db997233 has not been timed | no |
 | a zone's return; a rolling restart | 1.5; 1 s | no sound figure | not shown |
 | three times the capacity | 90% | 73% (700e8671) | no |
-| tablet servers' CPU for a mutation, on three; on six | 100; 130 µs | [199 to 228](reading-in-turns.md), where the old code took 272 to 275 (00992adb); 283 | no |
+| tablet servers' CPU for a mutation, on three; on six | 100; 130 µs | [164 to 199; 265 to 274](reading-in-turns.md), where the old code took 225 to 251; 361 to 389 (8805d2d4) | no |
 | against PostgreSQL: a CPU-second; waiting clients; batches | 4; 1; 1 | 1.7 to 1.9; 0.9; 0.4 † | not shown |
 | a Java client's CPU with 1,008 peers | 45 µs | [56 to 79](scarce-packets.md) (00992adb). With scarce packets its p99 is 0.4 s, with no redirect | no |
 
@@ -73,10 +73,10 @@ The [README](../README.md#known-issues) lists the open bugs. Two reviews list th
 - 120 atomic `COPY`s at once on cold servers fail with `53000`.
 - Gateways stalled in their second and third minutes, probably on heap pages that the host had taken back. Sample servers and gateways now take their whole heap.
 - Saturated cold clusters had a median age of 573 to 897 ms, where it was 305 to 598.
-- Writes that no caller awaits take about 5 ms longer. In the benchmark of catching up, with one replica, their median rose from 4.5 to 19 ms.
+- [Since sockets are read in turns](reading-in-turns.md), loaded servers take about 4 ms longer for a write and 7 for a point read, and batches of 100 are 11 to 15% slower. In the benchmark of catching up the median write rose from 4.5 to 19 ms, perhaps since a write whose row must be loaded waits for a second turn.
 - On one machine the exchange loses on distinct ids and on most repeats. The default of `gateway.exchange_values` has not been compared with none on many.
 
-**Next, for speed.** The watermark's age and its read, sending, new panels and the first minute, [in that order](where-the-time-goes.md#what-stands-in-the-way). One log for a leader's tablets, and refusing a burst before it is sent. A round of tails asks every leader, which at 1,000 servers is about 14,000 calls a second for each gateway, by calculation. [The slow kinds that are left](a-samples-own-groups.md#what-is-left).
+**Next, for speed.** The watermark's age and its read, sending, new panels and the first minute, [in that order](where-the-time-goes.md#what-stands-in-the-way). For the source, refusing a burst before it is sent. One log for a leader's tablets would save at most 8 to 16%. A round of tails asks every leader, which at 1,000 servers is about 14,000 calls a second for each gateway, by calculation. [The slow kinds that are left](a-samples-own-groups.md#what-is-left).
 
 **Not begun:** history, unsampled columns, the other features for applications, and the Java engine on tablets.
 
@@ -99,7 +99,7 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 **Checks.**
 
 - Only 100 simulator seeds have run since the last change to replication, where 10,000 are wanted. The three that failed earlier are mended, one of them by having the simulated operator step in.
-- No independent tester has tried late leaders, differences, the exchange or `best` under faults. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
+- No independent tester has tried late leaders, turns, differences, the exchange or `best` under faults, and the simulator's load is too light to begin turns. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
 - The roll from 0.5.0, back and forward again kept all of 7,881 writes on 28b3f764. The scripts of earlier releases' bugs have not been run again. Most gains were not timed apart.
 - The README has about 1,550 words where 900 are wanted, and the users' pages about 27,000 where 26,000 are.
 
