@@ -100,6 +100,7 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 
 - `.ci/run` has not passed in one piece on this code. On 35a0ff55 it was stopped after 39 minutes and 105 of 139 acceptance classes, with one failure, which 86f92c95 mends. The other classes passed on c3f01f4a or on 86f92c95.
 - Only 100 simulator seeds have run since the last change to replication, where 10,000 are wanted. The three that failed earlier are mended, one of them by having the simulated operator step in.
+- Neither review of tests covers the commits between dc995c93 and 255f98a1, or names `LocalTables`, `EngineTest`, or the simulator's `Writers`, `Operator` and `Analyst`, which have lost lines. Nobody else has reviewed 83eaad52, df8bdf3f or 86f92c95.
 - No independent tester has tried late leaders, turns, differences, the exchange or `best` under faults, and the simulator's load is too light to begin turns. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
 - The roll from 0.5.0, back and forward again kept all of 7,881 writes on 86f92c95. The scripts of earlier releases' bugs have not been run again. Most gains were not timed apart.
 - The README has about 1,550 words where 900 are wanted, and the users' pages about 27,000 where 26,000 are.
