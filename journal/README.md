@@ -53,6 +53,7 @@ specification that it was built to. None of them is in this repository.
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [A commit's part on a tablet](commit-parts.md)
+- [Locks that outgrow the heap, and a reload's timestamps](locks-on-disk.md)
 - [A commit whose home has lost its history](lost-homes.md)
 - [Commits and the frontier: readers, and sending ahead](commits-and-the-frontier.md)
 - [A block's DDL in its commit](ddl-in-commits.md)

@@ -21,4 +21,4 @@ An `ALTER` during the filling fails the commit with `40001`. Speed was not measu
 
 **Tests.** `InterruptedWritesTest.aGatewayThatDiesDuringAReloadLeavesTheOldRows`, and the two of reloads in `BufferedBlocksTest`.
 `ReloadedSamplesTest` has the watermark and the wait.
-The rows' times between the swap and the empty updates stayed a known bug, until [a block's DDL became part of its commit](../ddl-in-commits.md). What this page describes is now only the way of a reload that no atomic commit can hold: before an upgrade is finished, when the older servers know no other way, or under `minitable.atomic = off` with more keys than can be locked. Any other reload is atomic whatever that setting says. Locks on disk would end the second case.
+The rows' times between the swap and the empty updates stayed a known bug, until [a block's DDL became part of its commit](../ddl-in-commits.md). What this page describes is now only the way of a reload before an upgrade is finished, when the older servers [know no other way](../locks-on-disk.md#before-the-upgrade-is-finished). Any other reload is atomic, whatever its size and `minitable.atomic`.

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 class PartUpkeepTest {
     private static final int LARGE = 20_000;
 
-    private final VirtualServers cluster = new VirtualServers(Map.of("tablet.lock_bytes", "1MB"));
+    private final VirtualServers cluster = new VirtualServers(Map.of());
     private final List<Server> members = cluster.servers.subList(0, 3);
     private final CommitRequests commit = cluster.commit(0);
 
@@ -174,10 +174,18 @@ class PartUpkeepTest {
     }
 
     @Test
-    void aPartWhoseKeysOutgrowTheirMemoryIsRefusedAndSmallOnesGoOn() {
-        assertFails(() -> stageAndHold(100_000), SqlState.TOO_MANY_LOCKS);
+    void aPartWhoseListOfPagesOutgrowsItsMemoryIsRefusedAndSmallOnesGoOn() {
+        var cramped = new VirtualServers(Map.of("tablet.lock_bytes", "10kB"));
+        CommitRequests load = cramped.commit(0);
+        assertFails(
+                () -> {
+                    for (int key = 0; key < 100_000; key += 5_000) {
+                        cramped.stage(load.stage(puts(key, key + 5_000, "a")));
+                    }
+                },
+                SqlState.TOO_MANY_LOCKS);
 
-        assertThat(cluster.stage(cluster.commit(0).stage(put(-1, "a")))
+        assertThat(cramped.stage(cramped.commit(0).stage(put(-1, "a")))
                         .getStaged()
                         .getStagedKeys())
                 .isOne();

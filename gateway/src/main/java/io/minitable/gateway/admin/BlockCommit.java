@@ -101,21 +101,14 @@ public final class BlockCommit {
 
     private long write(Catalog now) {
         boolean isOneCommand = due.isEmpty() && steps.size() == 1;
+        // Only an atomic commit gives a reload's rows a time that no watermark has passed without them.
+        boolean isReload = !due.isEmpty() && steps.stream().anyMatch(Step::erases);
         boolean mayGoRowByRow =
                 (isOneCommand || !context.session().transaction().commitsAtomically())
+                        && !(isReload && hasAtomicCommits())
                         && RowByRowCommit.takes(steps, due);
         if (!mayGoRowByRow) {
             return writeAtomically(now);
-        }
-        // Only an atomic commit gives a reload's rows a time that no watermark has passed without them.
-        if (hasAtomicCommits() && !due.isEmpty() && steps.stream().anyMatch(Step::erases)) {
-            try {
-                return writeAtomically(now);
-            } catch (MinitableException failure) {
-                if (!failure.is(SqlState.TOO_MANY_LOCKS)) {
-                    throw failure;
-                }
-            }
         }
         RowByRowCommit.run(
                 context, TableChange.of(steps, now, context), due.stream().findFirst());

@@ -23,7 +23,7 @@ public final class ImplicitCommit {
 
     private ImplicitCommit() {}
 
-    /** Returns the commit timestamp, or 0 if no row was written or the rows went one by one. */
+    /** Returns the commit timestamp, or 0 if no row was written. */
     public static long run(HeldBlock block, StatementContext context) {
         HeldDefinitions truncations = block.definitions();
         if (!truncations.steps().isEmpty()) {
@@ -32,15 +32,13 @@ public final class ImplicitCommit {
                 try {
                     return BlockCommit.run(block, context);
                 } catch (MinitableException failure) {
-                    if (failure.is(SqlState.TOO_MANY_LOCKS) && block.mayGoRowByRow()) {
-                        break;
-                    } else if (!failure.is(SqlState.SERIALIZATION_FAILURE)) {
+                    if (!failure.is(SqlState.SERIALIZATION_FAILURE)) {
                         throw failure;
                     }
                 }
             } while (++attempts < MAX_CATALOGS_TRIED && truncations.follow(context.confirmedCatalog()));
-            // A rival has done more than truncate those tables, or no commit can hold the rows. The truncations came
-            // before all the rows, so they can go ahead by themselves.
+            // A rival has done more than truncate those tables. The truncations came before all the rows, so they can
+            // go ahead by themselves.
             new Erasures(
                             context,
                             truncations.steps().stream()
@@ -56,7 +54,7 @@ public final class ImplicitCommit {
         List<Target> targets = block.due().values().stream().map(Target::of).toList();
         for (int attempt = 1; ; attempt++) {
             try {
-                return HeldCommit.commitImplicit(context, targets, block.mayGoRowByRow());
+                return HeldCommit.commitImplicit(context, targets);
             } catch (MinitableException failure) {
                 if (!failure.is(SqlState.UNDEFINED_TABLE) || attempt == MAX_CATALOGS_TRIED) {
                     throw failure;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * The commit of a block without atomic commits: before an upgrade from 0.5 is finished, or under {@code minitable.atomic = off}. It may
  * stop halfway, with 40003. So it takes only blocks that then lose no row: those that change one table, and delete none of its rows.
  *
- * <p>A reload comes here only if no atomic commit can hold it, and its table still changes at once. Its rows go to a {@linkplain HiddenTables hidden} successor, and one command swaps the two.
+ * <p>A reload comes here only before the upgrade is finished, and its table still changes at once. Its rows go to a {@linkplain HiddenTables hidden} successor, and one command swaps the two.
  */
 final class RowByRowCommit {
     private RowByRowCommit() {}

@@ -4,8 +4,6 @@ import com.google.common.collect.Iterables;
 import io.minitable.control.ControlClient;
 import io.minitable.core.Collation;
 import io.minitable.core.Column;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Result;
@@ -88,14 +86,8 @@ final class SavedQuery {
 
     private String save(String name, TableSchema schema, NewRows rows) {
         if (!context.isInBlock() && context.session().transaction().commitsAtomically() && rows.count() > 0) {
-            try {
-                commitWithTable(name, schema, rows);
-                return "SELECT " + rows.count();
-            } catch (MinitableException failure) {
-                if (!failure.is(SqlState.TOO_MANY_LOCKS)) {
-                    throw failure;
-                }
-            }
+            commitWithTable(name, schema, rows);
+            return "SELECT " + rows.count();
         }
         long toldId = new Definitions(context).create(name, schema, Map.of(), false);
         long id = toldId != 0 ? toldId : TableChange.idByName(context.confirmedCatalog(), name, schema);

@@ -9,7 +9,6 @@ import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,6 @@ public final class HeldBlock implements AutoCloseable {
 
     private long revisableBytes;
     private boolean lacksMemory;
-    private boolean needsOneTimestamp;
     private boolean isImplicit = true;
     private Privilege needed = Privilege.ANALYST;
 
@@ -139,19 +137,6 @@ public final class HeldBlock implements AutoCloseable {
                 byTableId,
                 written -> written.rows().sizeBytes() > 0
                         && !definitions.hasEnded(written.table().id())));
-    }
-
-    /** For a statement that returns the commit's timestamp. */
-    public void requireOneTimestamp() {
-        needsOneTimestamp = true;
-    }
-
-    /** Whether its rows may be sent one by one if no commit can hold them. Stopping halfway must lose no row. */
-    public boolean mayGoRowByRow() {
-        Collection<Written> due = due().values();
-        return !needsOneTimestamp
-                && due.size() == 1
-                && due.stream().noneMatch(written -> written.rows().hasDeletes());
     }
 
     boolean hasRows() {

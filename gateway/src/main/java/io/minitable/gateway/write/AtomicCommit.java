@@ -100,17 +100,6 @@ final class AtomicCommit {
         }
     }
 
-    /** Rethrows the failure unless the commit had more keys than the servers can lock. The caller then sends its rows one by one. */
-    static void giveUpIfOversized(StatementContext context, MinitableException failure) {
-        if (!failure.is(SqlState.TOO_MANY_LOCKS)) {
-            throw failure;
-        }
-        context.session()
-                .warn(
-                        new SqlState("01000"),
-                        "these rows are written one by one, and not atomically, since their keys exceed tablet.lock_bytes");
-    }
-
     private static void charge(StatementContext context, Part part) {
         if (context.session().isChargedFor(part.table().name())) {
             Batches changes = part.changes().get();

@@ -125,12 +125,8 @@ final class Delivery {
             requireNonNull(returning).tryOn(changes.reader());
         }
         if (isAtomic && changes.count() > 1) {
-            try {
-                commit(changes, revision);
-                return;
-            } catch (MinitableException failure) {
-                AtomicCommit.giveUpIfOversized(context, failure);
-            }
+            commit(changes, revision);
+            return;
         }
         sentRows += Sender.send(context, table, changes, revision, this::report);
     }
@@ -215,9 +211,6 @@ final class Delivery {
                     && (transaction.endsWithStatement() || isRevisable() || returning.needsTimestamp())) {
                 returning.tryOn(revised.applyTo(made.reader()));
                 statement.revised = revised;
-                if (returning.needsTimestamp()) {
-                    context.held().requireOneTimestamp();
-                }
                 timestamp = context.commitHeld();
             }
             reportAll(revised.applyTo(made), timestamp);

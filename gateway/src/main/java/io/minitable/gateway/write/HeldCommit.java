@@ -68,17 +68,8 @@ public final class HeldCommit {
     }
 
     /** The same for the rows of a query string or a pipeline, which are computed again in place of a failure. */
-    public static long commitImplicit(StatementContext context, List<Target> targets, boolean mayGoRowByRow) {
-        try {
-            return AtomicCommit.neverOvertaken(() -> commit(context, targets, null));
-        } catch (MinitableException failure) {
-            if (!mayGoRowByRow) {
-                throw failure;
-            }
-            AtomicCommit.giveUpIfOversized(context, failure);
-        }
-        targets.forEach(target -> sendRowByRow(context, target));
-        return 0;
+    public static long commitImplicit(StatementContext context, List<Target> targets) {
+        return AtomicCommit.neverOvertaken(() -> commit(context, targets, null));
     }
 
     /** Fails as the tablets would, if a block's rows were sent now. It changes nothing. */

@@ -34,7 +34,7 @@ class ReloadedSamplesTest {
         assertThat(scene.ageMillis()).as("the age during the filling").isLessThan(FRESH_MILLIS);
     }
 
-    /** It does what a gateway does that reloads a table row by row, and dies just after the swap. */
+    /** It does what a gateway does that reloads a table before the upgrade is finished, and dies just after the swap. */
     @Test
     @KnownBug(
             value =

@@ -37,7 +37,8 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
         this.keeper = keeper;
         this.pace = pace;
         this.header = header;
-        this.memory = new TabletMemory(header.getRecord(), header.getProgress());
+        this.memory = new TabletMemory(
+                header.getRecord(), header.getProgress(), keeper.store().lockPages());
         this.logFrom = header.getRecord().getLogFrom();
     }
 

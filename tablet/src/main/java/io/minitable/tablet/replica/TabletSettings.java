@@ -28,19 +28,22 @@ public record TabletSettings(
 
     public static TabletSettings read(Settings settings) {
         long reservedBytes = settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20);
+        long lockBytes =
+                settings.bytes("tablet.lock_bytes", Runtime.getRuntime().maxMemory() / 4);
         return new TabletSettings(
                 settings.duration("tablet.tick", Duration.ofMillis(50)),
                 settings.duration("tablet.shortest_tick", Duration.ofMillis(10)),
                 settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
-                settings.bytes("tablet.lock_bytes", Runtime.getRuntime().maxMemory() / 4),
+                lockBytes,
                 (int) Math.min(settings.bytes("tablet.drain_bytes", MAX_DRAIN_BYTES), MAX_DRAIN_BYTES),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
                         settings.bytes("tablet.write_buffer_bytes", defaultWriteBufferBytes()),
                         settings.bytes("tablet.cache_bytes", defaultCacheBytes()),
-                        reservedBytes));
+                        reservedBytes,
+                        lockBytes / 2));
     }
 
     public long reservedDiskBytes() {

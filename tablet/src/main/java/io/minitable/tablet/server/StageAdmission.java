@@ -52,8 +52,10 @@ final class StageAdmission {
             return SqlState.OVERLOADED.error(
                     "tablet " + leader.id() + " has too many commits under way", "Nothing was written. Try again.");
         }
+        // The other half is for pages of keys, which go to files beyond that. What is left here is a hundredth of their
+        // size.
         if (isLarge(stage, leader)
-                && replicas.parts().mapToLong(CommitPart::heapBytes).sum() > maxLockBytes) {
+                && replicas.parts().mapToLong(CommitPart::leastHeapBytes).sum() > maxLockBytes / 2) {
             return SqlState.TOO_MANY_LOCKS.error(
                     "tablet server " + serverName + " has no memory to lock more rows",
                     "Nothing was written. Commit fewer rows at a time, or raise tablet.lock_bytes.");

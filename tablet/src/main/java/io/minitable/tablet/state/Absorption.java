@@ -17,6 +17,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Leads;
 import io.minitable.rpc.history.MergedLineages;
 import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.LockPages;
 import io.minitable.tablet.storage.Space;
 import java.util.Optional;
 
@@ -160,7 +161,7 @@ public final class Absorption {
 
     /** It has no parts, since a tablet with one does not freeze. */
     TabletMemory memory() {
-        TabletMemory memory = new TabletMemory(right, progress);
+        TabletMemory memory = new TabletMemory(right, progress, LockPages.onHeap());
         state.getChunksList().forEach(memory::add);
         return memory;
     }

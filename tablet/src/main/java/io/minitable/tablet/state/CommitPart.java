@@ -8,13 +8,14 @@ import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CommitState;
 import io.minitable.protocol.Hold;
 import io.minitable.protocol.PartRecord;
+import io.minitable.tablet.storage.LockPages;
 import java.util.List;
 
 /**
  * One commit's rows on one tablet, which readers do not see until they are drained into place. It changes only as entries are
  * applied, on the loop. Each of its keys is locked. It ends once it is drained, and may have no key before that.
  *
- * <p>Its keys are in memory, so no verdict on a lock needs the disk. Its rows are {@link StagedRows}.
+ * <p>Its keys are in {@link LockPages}, so no verdict on a lock needs the store. Its rows are {@link StagedRows}.
  */
 public final class CommitPart {
     public enum State {
@@ -31,11 +32,15 @@ public final class CommitPart {
     /** Its keys with these hashes count as captured, whether or not the tablet captures them yet, or still. */
     private final Capture foreseen;
 
+    private final LockPages.Account pages;
     private PartRecord record;
-    private PartKeys captured = new PartKeys();
-    private PartKeys others = new PartKeys();
+    private PartKeys captured;
+    private PartKeys others;
 
-    CommitPart(PartRecord record) {
+    CommitPart(PartRecord record, LockPages.Account pages) {
+        this.pages = pages;
+        this.captured = new PartKeys(pages);
+        this.others = new PartKeys(pages);
         this.record = record;
         this.foreseen = Capture.of(record.getForeseenList());
     }
@@ -138,9 +143,9 @@ public final class CommitPart {
         return captured.changeBytes();
     }
 
-    /** About the memory that its keys take. */
-    public long heapBytes() {
-        return captured.heapBytes() + others.heapBytes();
+    /** About what its keys take of the heap beside their pages. */
+    public long leastHeapBytes() {
+        return captured.leastHeapBytes() + others.leastHeapBytes();
     }
 
     /** Whether it has the key, and that did not miss. */
@@ -164,18 +169,18 @@ public final class CommitPart {
     /** Sorts its keys anew, by what the tablet captures now. */
     void classify(Capture capture) {
         List<PartKeys> former = List.of(captured, others);
-        captured = new PartKeys();
-        others = new PartKeys();
+        captured = new PartKeys(pages);
+        others = new PartKeys(pages);
         for (PartKeys keys : former) {
             keys.entries().forEach(entry -> put(entry.key(), entry.key().hash(), entry.note(), capture));
         }
     }
 
     /** Removes the keys from this one on, and returns a part like this one that has them. */
-    CommitPart cutAt(Key key) {
-        CommitPart upper = new CommitPart(record);
-        upper.captured = captured.cutAt(key);
-        upper.others = others.cutAt(key);
+    CommitPart cutAt(Key key, LockPages.Account upperPages) {
+        CommitPart upper = new CommitPart(record, upperPages);
+        upper.captured = captured.cutAt(key, upperPages);
+        upper.others = others.cutAt(key, upperPages);
         return upper;
     }
 

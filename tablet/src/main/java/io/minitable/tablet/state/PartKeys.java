@@ -3,13 +3,13 @@ package io.minitable.tablet.state;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.StagedRow;
+import io.minitable.tablet.storage.LockPages;
 import java.util.Iterator;
 import java.util.List;
 
 /** Some keys of a part, and their totals. Each key's note has the kind of its staged row, and the size of its change. */
 final class PartKeys {
     private static final int KIND_BITS = 2;
-    private static final int HEAP_BYTES_A_KEY = 16 + LockIndex.HEAP_BYTES_A_KEY;
 
     private final SortedKeys keys;
     private int stagedCount;
@@ -17,8 +17,8 @@ final class PartKeys {
     private long keyBytes;
     private long rowBytes;
 
-    PartKeys() {
-        this(new SortedKeys());
+    PartKeys(LockPages.Account pages) {
+        this(new SortedKeys(pages));
     }
 
     private PartKeys(SortedKeys keys) {
@@ -86,8 +86,8 @@ final class PartKeys {
         return keyBytes + rowBytes;
     }
 
-    long heapBytes() {
-        return keyBytes + (long) HEAP_BYTES_A_KEY * size();
+    long leastHeapBytes() {
+        return keys.leastHeapBytes(keyBytes / Math.max(1, size()));
     }
 
     void put(Key key, long hash, int note) {
@@ -105,8 +105,8 @@ final class PartKeys {
     }
 
     /** Removes the keys from this one on, and returns them. */
-    PartKeys cutAt(Key key) {
-        PartKeys upper = new PartKeys(keys.cutAt(key));
+    PartKeys cutAt(Key key, LockPages.Account upperPages) {
+        PartKeys upper = new PartKeys(keys.cutAt(key, upperPages));
         for (SortedKeys.Entry entry : upper.keys) {
             long hash = entry.key().hash();
             count(-1, entry.key(), hash, entry.note());

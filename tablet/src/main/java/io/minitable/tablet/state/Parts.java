@@ -17,6 +17,7 @@ import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.tablet.state.CommitPart.State;
 import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.LockPages;
 import io.minitable.tablet.storage.Space;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,14 +43,18 @@ public final class Parts {
     private static final int MAX_CLASSIFIED_KEYS = 300_000;
 
     private final TreeMap<CommitId, CommitPart> byId = new TreeMap<>(ORDER);
-    private final LockIndex<CommitPart> locks = new LockIndex<>();
+    private final LockPages.Account pages;
+    private final LockIndex<CommitPart> locks;
     private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
     private final List<UnsavedRow> unsavedRows = new ArrayList<>();
 
     /** @param row null once it is drained */
     private record UnsavedRow(Key key, @Nullable StagedRow row) {}
 
-    Parts() {}
+    Parts(LockPages.Account pages) {
+        this.pages = pages;
+        this.locks = new LockIndex<>(pages);
+    }
 
     public boolean isEmpty() {
         return byId.isEmpty();
@@ -111,7 +116,7 @@ public final class Parts {
 
     /** Takes a record that is saved already. */
     void load(PartRecord record) {
-        byId.put(record.getCommit(), new CommitPart(record));
+        byId.put(record.getCommit(), new CommitPart(record, pages));
     }
 
     /** Takes a row that is saved already, after the record of its part. */
@@ -125,21 +130,38 @@ public final class Parts {
         int before = part.size();
         part.put(key, hash, PartKeys.noteOf(row), capture);
         if (part.size() > before) {
-            locks.add(hash, part);
+            index(key, hash, part);
         }
+    }
+
+    private void index(Key key, long hash, CommitPart part) {
+        pages.add(pageBytesOf(key));
+        locks.add(hash, part);
+    }
+
+    private void unindex(Key key, long hash, CommitPart part) {
+        pages.add(-pageBytesOf(key));
+        locks.remove(hash, part);
+    }
+
+    /** Leaves are about two thirds full if the keys come in no order. */
+    private static long pageBytesOf(Key key) {
+        return KeyLeaf.bytesOf(key) * 3L / 2 + LockIndex.BYTES_A_KEY;
     }
 
     /** The commit's part, which is made at this time if there is none. */
     CommitPart open(Stage stage, long screenedVersion, long time) {
         CommitPart part = byId.get(stage.getCommit());
         if (part == null) {
-            part = new CommitPart(PartRecord.newBuilder()
-                    .setCommit(stage.getCommit())
-                    .setBeganAt(stage.getBeganAt())
-                    .setMadeAt(time)
-                    .addAllForeseen(stage.getForeseenList())
-                    .setScreenedVersion(screenedVersion)
-                    .build());
+            part = new CommitPart(
+                    PartRecord.newBuilder()
+                            .setCommit(stage.getCommit())
+                            .setBeganAt(stage.getBeganAt())
+                            .setMadeAt(time)
+                            .addAllForeseen(stage.getForeseenList())
+                            .setScreenedVersion(screenedVersion)
+                            .build(),
+                    pages);
             byId.put(part.id(), part);
             unsaved.add(part.id());
         } else if (screenedVersion < part.record().getScreenedVersion()) {
@@ -203,7 +225,7 @@ public final class Parts {
         checkState(part.isDecided() && part.commitTimestamp() <= time, "a part is drained before its time");
         keys.removeFirst(first);
         for (SortedKeys.Entry entry : first) {
-            locks.remove(entry.key().hash(), part);
+            unindex(entry.key(), entry.key().hash(), part);
             unsavedRows.add(new UnsavedRow(entry.key(), null));
         }
         if (part.size() == 0) {
@@ -238,15 +260,15 @@ public final class Parts {
 
     /** Removes the keys from this one on, and returns their parts, none of which is saved. Both sides keep each part. */
     Parts cutAt(Key key) {
-        Parts upper = new Parts();
+        Parts upper = new Parts(pages.newSibling());
         byId.forEach((commit, part) -> {
-            CommitPart upperPart = part.cutAt(key);
+            CommitPart upperPart = part.cutAt(key, upper.pages);
             upper.byId.put(commit, upperPart);
             for (SortedKeys.Entry entry : Iterables.concat(
                     upperPart.keys(true).entries(), upperPart.keys(false).entries())) {
                 long hash = entry.key().hash();
-                locks.remove(hash, part);
-                upper.locks.add(hash, upperPart);
+                unindex(entry.key(), hash, part);
+                upper.index(entry.key(), hash, upperPart);
             }
         });
         upper.unsaved.addAll(byId.keySet());

@@ -6,6 +6,7 @@ import io.minitable.protocol.StagedRow;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.storage.LockPages;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreReader;
 import java.util.HashMap;
@@ -25,7 +26,9 @@ final class PromisedRows implements RowCursor {
     PromisedRows(StoreReader store, TabletRecord tablet, Predicate<CommitId> isWanted) {
         try (StoreCursor commits = store.cursor(StateKeys.commits(tablet.getTabletId()))) {
             for (; commits.valid() && StateKeys.isPart(commits.key()); commits.next()) {
-                var part = new CommitPart(Formats.parse(PartRecord.parser(), commits.value()));
+                var part = new CommitPart(
+                        Formats.parse(PartRecord.parser(), commits.value()),
+                        LockPages.onHeap().newAccount());
                 if (part.earliest() != Long.MAX_VALUE && isWanted.test(part.id())) {
                     timestamps.put(part.id(), part.earliest());
                 }

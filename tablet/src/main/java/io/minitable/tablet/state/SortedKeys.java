@@ -2,26 +2,37 @@ package io.minitable.tablet.state;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import java.util.Arrays;
+import io.minitable.tablet.storage.LockPages;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
 
 /**
- * A sorted map from keys to small notes, which takes little more memory than their bytes, since a commit may lock millions. A {@code TreeMap}
- * needs three objects for each.
+ * A sorted map from keys to small notes, which takes little more memory than their bytes, and hardly any of it has to be on the heap. A
+ * commit may lock hundreds of millions.
  *
- * <p>The keys lie back to back in leaves. No leaf is empty, and each is filed under a key that is at most its first, and above all
- * those of the leaves before it.
+ * <p>The keys lie in leaves. No leaf is empty, and each is filed under a key that is at most its first, and above all those of the leaves
+ * before it.
  */
 final class SortedKeys implements Iterable<SortedKeys.Entry> {
     static final int ABSENT = -1;
 
-    private static final int LEAF_KEYS = 64;
+    /** A leaf grows until it has this size and this many keys. Then it is divided. */
+    private static final int LEAF_BYTES = 16 << 10;
 
-    private final TreeMap<Key, Leaf> leaves = new TreeMap<>();
+    private static final int LEAF_KEYS = 128;
+
+    /** Its objects, without the key that it is filed under. */
+    private static final int HEAP_BYTES_A_LEAF = 160;
+
+    private final LockPages.Account pages;
+    private final TreeMap<Key, KeyLeaf> leaves = new TreeMap<>();
     private int size;
+
+    SortedKeys(LockPages.Account pages) {
+        this.pages = pages;
+    }
 
     record Entry(Key key, int note) {}
 
@@ -35,12 +46,12 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
 
     /** The key's note, or {@link #ABSENT}. */
     int get(Key key) {
-        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
+        Map.Entry<Key, KeyLeaf> filed = leaves.floorEntry(key);
         if (filed == null) {
             return ABSENT;
         }
         int found = filed.getValue().search(key);
-        return found < 0 ? ABSENT : filed.getValue().notes[found];
+        return found < 0 ? ABSENT : filed.getValue().note(found);
     }
 
     boolean overlaps(KeyRange range) {
@@ -48,51 +59,72 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
         return rest.hasNext() && range.contains(rest.next().key());
     }
 
+    /** About what it needs of the heap when no page is there, for keys of this mean length. */
+    long leastHeapBytes(long keyLength) {
+        return leaves.size() * (HEAP_BYTES_A_LEAF + keyLength);
+    }
+
     /** Returns the note that it replaces, or {@link #ABSENT}. */
     int put(Key key, int note) {
-        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
-        Leaf leaf = filed != null ? filed.getValue() : leaves.isEmpty() ? new Leaf() : takeFirstLeaf();
+        Map.Entry<Key, KeyLeaf> filed = leaves.floorEntry(key);
+        KeyLeaf leaf = filed != null ? filed.getValue() : takeFirstLeaf();
         if (filed == null) {
             leaves.put(Key.EMPTY, leaf);
         }
         int found = leaf.search(key);
         if (found >= 0) {
-            int replaced = leaf.notes[found];
-            leaf.notes[found] = note;
+            int replaced = leaf.note(found);
+            leaf.setNote(found, note);
             return replaced;
         }
-        leaf.insert(-found - 1, key, note);
+        insert(leaf, -found - 1, key, note);
         size++;
-        if (leaf.count > LEAF_KEYS) {
-            // Keys often come in order, and then leave full leaves behind.
-            Leaf upper = leaf.cutAt(-found - 1 == LEAF_KEYS ? LEAF_KEYS : LEAF_KEYS / 2);
-            leaves.put(upper.key(0), upper);
-        }
         return ABSENT;
     }
 
-    private Leaf takeFirstLeaf() {
-        return leaves.pollFirstEntry().getValue();
+    private void insert(KeyLeaf leaf, int index, Key key, int note) {
+        if (!leaf.hasRoomFor(key) && leaf.capacity() >= LEAF_BYTES && leaf.count() >= LEAF_KEYS) {
+            // Keys often come in order, and then leave full leaves behind.
+            int cut = index == leaf.count() ? index : leaf.count() / 2;
+            KeyLeaf upper = leaf.cutAt(cut, pages);
+            if (index < cut) {
+                insert(leaf, index, key, note);
+            } else {
+                insert(upper, index - cut, key, note);
+            }
+            leaves.put(upper.key(0), upper);
+            return;
+        }
+        if (!leaf.hasRoomFor(key)) {
+            leaf.moveTo(pages.take(Integer.highestOneBit(leaf.capacity() + KeyLeaf.bytesOf(key) - 1) << 1));
+        }
+        leaf.insert(index, key, note);
     }
 
-    /** Removes the keys from this one on, and returns them. */
-    SortedKeys cutAt(Key key) {
-        SortedKeys upper = new SortedKeys();
-        Map<Key, Leaf> whole = leaves.tailMap(key);
+    private KeyLeaf takeFirstLeaf() {
+        return leaves.isEmpty()
+                ? new KeyLeaf(pages.take(0))
+                : leaves.pollFirstEntry().getValue();
+    }
+
+    /** Removes the keys from this one on, and returns them in a map that takes its pages from the other account. */
+    SortedKeys cutAt(Key key, LockPages.Account upperPages) {
+        SortedKeys upper = new SortedKeys(upperPages);
+        Map<Key, KeyLeaf> whole = leaves.tailMap(key);
         upper.leaves.putAll(whole);
         whole.clear();
-        Map.Entry<Key, Leaf> last = leaves.lastEntry();
+        Map.Entry<Key, KeyLeaf> last = leaves.lastEntry();
         if (last != null) {
             int found = last.getValue().search(key);
-            Leaf rest = last.getValue().cutAt(found < 0 ? -found - 1 : found);
-            if (rest.count > 0) {
+            KeyLeaf rest = last.getValue().cutAt(found < 0 ? -found - 1 : found, upperPages);
+            if (rest.count() > 0) {
                 upper.leaves.put(key, rest);
             }
-            if (last.getValue().count == 0) {
+            if (last.getValue().count() == 0) {
                 leaves.pollLastEntry();
             }
         }
-        upper.leaves.values().forEach(leaf -> upper.size += leaf.count);
+        upper.leaves.values().forEach(leaf -> upper.size += leaf.count());
         size -= upper.size;
         return upper;
     }
@@ -101,11 +133,13 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
     void removeFirst(int count) {
         size -= count;
         for (int left = count; left > 0; ) {
-            Leaf leaf = takeFirstLeaf();
-            if (leaf.count > left) {
-                leaves.put(Key.EMPTY, leaf.cutAt(left));
+            KeyLeaf leaf = leaves.firstEntry().getValue();
+            int removed = Math.min(left, leaf.count());
+            leaf.removeFirst(removed);
+            if (leaf.count() == 0) {
+                leaves.pollFirstEntry();
             }
-            left -= leaf.count;
+            left -= removed;
         }
     }
 
@@ -116,17 +150,17 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
 
     /** The entries from this key on. */
     Iterator<Entry> from(Key key) {
-        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
-        Leaf first = filed == null ? new Leaf() : filed.getValue();
+        Map.Entry<Key, KeyLeaf> filed = leaves.floorEntry(key);
+        KeyLeaf first = filed == null ? new KeyLeaf(pages.take(0)) : filed.getValue();
         int found = first.search(key);
-        Iterator<Leaf> rest = leaves.tailMap(key, false).values().iterator();
+        Iterator<KeyLeaf> rest = leaves.tailMap(key, false).values().iterator();
         return new Iterator<>() {
-            private Leaf leaf = first;
+            private KeyLeaf leaf = first;
             private int index = found < 0 ? -found - 1 : found;
 
             @Override
             public boolean hasNext() {
-                return index < leaf.count || rest.hasNext();
+                return index < leaf.count() || rest.hasNext();
             }
 
             @Override
@@ -134,73 +168,12 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
-                if (index == leaf.count) {
+                if (index == leaf.count()) {
                     leaf = rest.next();
                     index = 0;
                 }
-                return new Entry(leaf.key(index), leaf.notes[index++]);
+                return new Entry(leaf.key(index), leaf.note(index++));
             }
         };
-    }
-
-    /** Key {@code i} is the bytes from {@code starts[i]} up to {@code starts[i + 1]}. */
-    private static final class Leaf {
-        private byte[] bytes = {};
-        private int[] starts = {0};
-        private int[] notes = {};
-        private int count;
-
-        Key key(int index) {
-            return Key.wrap(Arrays.copyOfRange(bytes, starts[index], starts[index + 1]));
-        }
-
-        /** As {@link Arrays#binarySearch}. */
-        int search(Key key) {
-            int low = 0;
-            int high = count - 1;
-            while (low <= high) {
-                int middle = (low + high) >>> 1;
-                int order = Arrays.compareUnsigned(
-                        bytes, starts[middle], starts[middle + 1], key.bytes(), 0, key.bytes().length);
-                if (order == 0) {
-                    return middle;
-                }
-                low = order < 0 ? middle + 1 : low;
-                high = order < 0 ? high : middle - 1;
-            }
-            return -low - 1;
-        }
-
-        void insert(int index, Key key, int note) {
-            int length = key.bytes().length;
-            int used = starts[count];
-            if (used + length > bytes.length) {
-                bytes = Arrays.copyOf(bytes, (used + length) * 3 / 2);
-            }
-            if (count + 2 > starts.length) {
-                starts = Arrays.copyOf(starts, Math.min(2 * count, LEAF_KEYS) + 2);
-                notes = Arrays.copyOf(notes, starts.length - 1);
-            }
-            System.arraycopy(notes, index, notes, index + 1, count - index);
-            notes[index] = note;
-            System.arraycopy(bytes, starts[index], bytes, starts[index] + length, used - starts[index]);
-            System.arraycopy(key.bytes(), 0, bytes, starts[index], length);
-            for (int i = ++count; i > index; i--) {
-                starts[i] = starts[i - 1] + length;
-            }
-        }
-
-        /** Removes the keys from this index on, and returns them. */
-        Leaf cutAt(int index) {
-            Leaf upper = new Leaf();
-            upper.count = count - index;
-            upper.bytes = Arrays.copyOfRange(bytes, starts[index], starts[count]);
-            upper.starts = new int[upper.count + 1];
-            Arrays.setAll(upper.starts, i -> starts[index + i] - starts[index]);
-            upper.notes = Arrays.copyOfRange(notes, index, count);
-            count = index;
-            bytes = Arrays.copyOf(bytes, starts[index]);
-            return upper;
-        }
     }
 }

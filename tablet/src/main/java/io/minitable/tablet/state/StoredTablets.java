@@ -31,7 +31,7 @@ public final class StoredTablets {
                 TabletRecord.newBuilder().setFormatVersion(Formats.VERSION).setTableId(tablet.getTableId());
         TabletRecord record = founded(empty, tablet);
         TabletProgress progress = TabletProgress.getDefaultInstance();
-        return complete(store, record, progress, new TabletMemory(record, progress));
+        return complete(store, record, progress, new TabletMemory(record, progress, store.lockPages()));
     }
 
     /** The change log may hold records of the tablet that had the keys before, which a history of its own tells apart. */

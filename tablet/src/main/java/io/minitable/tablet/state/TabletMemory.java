@@ -6,8 +6,10 @@ import io.minitable.protocol.PartRecord;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotChunk;
+import io.minitable.tablet.storage.LockPages;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
+import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
@@ -21,17 +23,18 @@ public final class TabletMemory {
     private final Capture capture;
     private final long retryHorizon;
     private final List<ClientRecord> clients = new ArrayList<>();
-    private final Parts parts = new Parts();
+    private final Parts parts;
     private final Outcomes outcomes;
 
-    public TabletMemory(TabletRecord record, TabletProgress progress) {
+    public TabletMemory(TabletRecord record, TabletProgress progress, LockPages pages) {
+        this.parts = new Parts(pages.newAccount());
         this.capture = new Capture(record);
         this.retryHorizon = progress.getRetryHorizon();
         this.outcomes = new Outcomes(progress.getOutcomeHorizon());
     }
 
-    static TabletMemory load(StoreReader store, TabletRecord record, TabletProgress progress) {
-        TabletMemory memory = new TabletMemory(record, progress);
+    static TabletMemory load(Store store, TabletRecord record, TabletProgress progress) {
+        TabletMemory memory = new TabletMemory(record, progress, store.lockPages());
         StoredTablets.stateSpans(record).forEach(span -> memory.add(store, span));
         if (!memory.parts.isEmpty()) {
             memory.add(store, StoredTablets.stagedSpan(record));

@@ -306,6 +306,11 @@ public final class BufferedStore implements Store {
     }
 
     @Override
+    public LockPages lockPages() {
+        return store.lockPages();
+    }
+
+    @Override
     public Duration scrubAge() {
         return store.scrubAge();
     }

@@ -19,6 +19,11 @@ public interface Store extends StoreReader, AutoCloseable {
 
     StoreSnapshot snapshot();
 
+    /** Where its tablets keep their locked keys. */
+    default LockPages lockPages() {
+        return LockPages.onHeap();
+    }
+
     /** What a get would give: null if there is no such entry. */
     @SuppressWarnings("ArrayRecordComponent") // A copy, for the reader to keep.
     record Found(byte @Nullable [] value) {}

@@ -2,6 +2,7 @@ package io.minitable.tablet.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.tablet.storage.LockPages;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LockIndexTest {
-    private final LockIndex<Integer> index = new LockIndex<>();
+    private final LockIndex<Integer> index = new LockIndex<>(LockPages.onHeap().newAccount());
     private final Random random = new Random(1);
 
     @ParameterizedTest

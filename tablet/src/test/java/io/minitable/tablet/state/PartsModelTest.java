@@ -337,7 +337,7 @@ class PartsModelTest {
         try (FrozenTablet view = leader.tablet.freeze()) {
             TabletSnapshotHeader header = view.header();
             StoredTablets.erase(followersStore, header.getRecord());
-            var memory = new TabletMemory(header.getRecord(), header.getProgress());
+            var memory = new TabletMemory(header.getRecord(), header.getProgress(), followersStore.lockPages());
             for (TabletSnapshotChunk chunk : chunks(view)) {
                 memory.add(chunk);
                 followersStore.write(batch -> FrozenTablet.Part.write(chunk, batch));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.tablet.storage.LockPages;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -15,14 +16,15 @@ class SortedKeysTest {
     @Property(tries = 40)
     void itBehavesAsATreeMap(@ForAll long seed) {
         Random random = new Random(seed);
-        SortedKeys keys = new SortedKeys();
+        LockPages.Account pages = LockPages.onHeap().newAccount();
+        SortedKeys keys = new SortedKeys(pages);
         TreeMap<Key, Integer> twin = new TreeMap<>();
         int rising = 0;
         for (int step = 0; step < 3000; step++) {
             Key key = random.nextInt(3) == 0 ? keyOf(rising++) : keyOf(random.nextInt(2000));
             switch (random.nextInt(400)) {
                 case 0 -> {
-                    SortedKeys upper = keys.cutAt(key);
+                    SortedKeys upper = keys.cutAt(key, pages);
                     var twinUpper = new TreeMap<>(twin.tailMap(key));
                     twin.tailMap(key).clear();
                     assertSame(keys, twin);
@@ -54,7 +56,7 @@ class SortedKeysTest {
     }
 
     private static Key keyOf(long number) {
-        return Key.of(number, "x".repeat((int) number % 7));
+        return Key.of(number, "x".repeat((int) number % 7 * 40));
     }
 
     private static void assertSame(SortedKeys keys, Map<Key, Integer> twin) {

@@ -4,6 +4,7 @@ import io.minitable.core.DurableFiles;
 import io.minitable.rpc.net.ThreadPriority;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.DamagedStore;
+import io.minitable.tablet.storage.LockPages;
 import io.minitable.tablet.storage.RowFile;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
@@ -55,6 +56,7 @@ public final class RocksStore implements Store {
     private final ReadOptions withoutFiles;
     private final AtomicLong rowFiles = new AtomicLong();
 
+    private final LockPages lockPages;
     private final LongSupplier freeBytes;
     private final Compactor compactor;
     private final ManifestMark manifestMark;
@@ -84,6 +86,7 @@ public final class RocksStore implements Store {
     RocksStore(Path directory, StoreOptions options, LongSupplier freeBytes) {
         this.directory = directory;
         this.freeBytes = freeBytes;
+        this.lockPages = new LockPages(options.lockPageBytes(), this::newScratchName);
         try {
             DurableFiles.createFolders(directory);
             deleteRowFiles(directory);
@@ -103,6 +106,11 @@ public final class RocksStore implements Store {
         withoutLog = new WriteOptions().setDisableWAL(true);
         withoutFiles = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
         pending = RocksLibrary.newProtectedBatch();
+    }
+
+    /** A start deletes any such file. */
+    private Path newScratchName() {
+        return directory.resolve(rowFiles.incrementAndGet() + ROW_FILE_SUFFIX);
     }
 
     private long earlyBytes() {
@@ -283,6 +291,11 @@ public final class RocksStore implements Store {
                 rocks.enableFileDeletions();
             }
         });
+    }
+
+    @Override
+    public LockPages lockPages() {
+        return lockPages;
     }
 
     @Override
