@@ -23,7 +23,7 @@ public enum Gate {
     /** Shards send the difference from a watermark that the gateway names. */
     DIFFERENCES(6),
 
-    /** The replicas of a tablet copy its tails from each other, and send gateways only the rows that are new. */
+    /** The replicas of a tablet copy its tails from each other. Gateways are sent only the rows that are new, and ask through relays. */
     COPIED_TAILS(6),
 
     /** Gateways ask each other for the rows of {@code minitable.panels}. */

@@ -11,7 +11,6 @@ import io.minitable.estimate.SourceExtremes;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Cluster;
-import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,12 +95,15 @@ public final class TailFetcher {
         return columns.computeIfAbsent(
                 new Key(table.id(), table.schema().columns().size(), column.position(), wantsRows),
                 _ -> new TailRounds(
-                        (server, request) ->
-                                environment.rpc().call(server, QueryMethods.TAILS, request, TailRounds.TIMEOUT),
+                        new RelayedTailCaller(environment, this::areAllServersNew),
                         SourceReader.open(client, table)::tablets,
-                        () -> Gate.COPIED_TAILS.isOpenAt(cluster.version()),
+                        this::areAllServersNew,
                         column,
                         wantsRows));
+    }
+
+    private boolean areAllServersNew() {
+        return Gate.COPIED_TAILS.isOpenAt(cluster.version());
     }
 
     /** What one query has been told. */
@@ -196,7 +198,8 @@ public final class TailFetcher {
         /** A tablet may have got another leader since the query last asked. No wait helps a watermark from before that leader's scan. */
         private Optional<TailPieces> covering(Answer answer, long watermark, long startNanos) {
             Predicate<TailRounds.Round> settles = round -> round.pieces().holdsAt(watermark)
-                    || (round.wantedSince() <= watermark
+                    || (round.isWhole()
+                            && round.wantedSince() <= watermark
                             && watermark < round.pieces().since());
             TailRounds.Round last = settles.test(answer.round) || !answer.round.isWhole()
                     ? answer.round

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,20 +13,20 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.core.ValueRange;
 import io.minitable.estimate.ColumnTail;
+import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.TailRow;
 import io.minitable.protocol.TailsReply;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -60,12 +59,15 @@ final class TailPieces {
      */
     private record Versions(NavigableSet<Long> changes, Map<Long, ColumnTail> recent) {}
 
-    /** @param isWholeReply whether no newer reply has any of its keys */
-    private record Piece(TailsReply reply, RangeSet<Key> keys, boolean isWholeReply) {
+    /** @param share the keys that no newer reply has, or empty if no other reply has any of its keys */
+    private record Piece(TailsReply reply, Optional<RangeSet<Key>> share) {
         boolean has(TailRow row) {
-            return isWholeReply || keys.contains(Key.from(row.getKey()));
+            return share.isEmpty() || share.get().contains(Key.from(row.getKey()));
         }
     }
+
+    /** A key range of the reply at a position. */
+    private record Claim(KeyRange keys, int reply) {}
 
     /** Takes over the earlier one's decoded rows if they are the same. */
     TailPieces(TableSchema schema, int position, Collection<TailsReply> replies, @Nullable TailPieces earlier) {
@@ -76,38 +78,63 @@ final class TailPieces {
                 .sorted(Comparator.comparingLong(TailsReply::getThrough).reversed())
                 .toList();
         Optional<List<Piece>> alike = Optional.ofNullable(earlier).flatMap(known -> known.cutAlike(newestFirst));
-        RangeSet<Key> covered = TreeRangeSet.create();
-        this.pieces = alike.orElseGet(() -> cut(newestFirst, covered));
-        this.gaps = alike.isPresent() ? List.of() : gapsIn(covered);
+        List<KeyRange> missing = new ArrayList<>();
+        this.pieces = alike.orElseGet(() -> cut(newestFirst, findContested(newestFirst, missing)));
+        this.gaps = List.copyOf(missing);
         this.lastMade = earlier == null ? new AtomicReference<>() : earlier.lastMade;
         this.versions = earlier != null && earlier.keysByVersion().equals(keysByVersion())
                 ? earlier.versions
                 : Suppliers.memoize(this::findVersions);
     }
 
+    /** Walks over all ranges in order. Gives the positions of the replies that overlap another, and adds the keys that none has to {@code gaps}. */
+    private static BitSet findContested(List<TailsReply> replies, List<KeyRange> gaps) {
+        List<Claim> claims = new ArrayList<>();
+        for (int i = 0; i < replies.size(); i++) {
+            for (KeySpan span : replies.get(i).getRangesList()) {
+                claims.add(new Claim(Messages.range(span), i));
+            }
+        }
+        claims.sort(Comparator.comparing(claim -> claim.keys.start()));
+        BitSet contested = new BitSet();
+        Claim furthest = null;
+        for (Claim claim : claims) {
+            Key reached = furthest == null ? KeyRange.ALL.start() : furthest.keys.end();
+            if (furthest != null && furthest.keys.overlaps(claim.keys)) {
+                contested.set(furthest.reply);
+                contested.set(claim.reply);
+            } else if (!reached.equals(claim.keys.start())) {
+                gaps.add(new KeyRange(reached, claim.keys.start()));
+            }
+            if (furthest == null || claim.keys.after(furthest.keys).isPresent()) {
+                furthest = claim;
+            }
+        }
+        (furthest == null ? Optional.of(KeyRange.ALL) : KeyRange.ALL.after(furthest.keys)).ifPresent(gaps::add);
+        return contested;
+    }
+
     /** Gives each reply the keys that no newer one has covered. */
-    private static List<Piece> cut(List<TailsReply> newestFirst, RangeSet<Key> covered) {
+    private static List<Piece> cut(List<TailsReply> newestFirst, BitSet contested) {
         List<Piece> pieces = new ArrayList<>();
-        for (TailsReply reply : newestFirst) {
+        RangeSet<Key> covered = TreeRangeSet.create();
+        for (int i = 0; i < newestFirst.size(); i++) {
+            TailsReply reply = newestFirst.get(i);
+            if (!contested.get(i)) {
+                pieces.add(new Piece(reply, Optional.empty()));
+                continue;
+            }
             RangeSet<Key> keys = TreeRangeSet.create();
-            reply.getRangesList().forEach(span -> keys.add(asRange(Messages.range(span))));
-            Set<Range<Key>> own = ImmutableSet.copyOf(keys.asRanges());
-            for (Range<Key> range : own) {
-                keys.removeAll(covered.subRangeSet(range));
+            for (KeySpan span : reply.getRangesList()) {
+                Range<Key> range = asRange(Messages.range(span));
+                keys.addAll(covered.complement().subRangeSet(range));
             }
             if (!keys.isEmpty()) {
-                pieces.add(new Piece(reply, keys, own.equals(keys.asRanges())));
+                pieces.add(new Piece(reply, Optional.of(keys)));
                 covered.addAll(keys);
             }
         }
         return pieces;
-    }
-
-    private static List<KeyRange> gapsIn(RangeSet<Key> covered) {
-        return covered.complement().subRangeSet(asRange(KeyRange.ALL)).asRanges().stream()
-                .map(gap -> new KeyRange(
-                        gap.lowerEndpoint(), gap.hasUpperBound() ? gap.upperEndpoint() : KeyRange.ALL.end()))
-                .toList();
     }
 
     /** Empty unless these pieces had all the keys without an overlap, and the replies have the same ranges. That spares sorting 20,000 tablets. */
@@ -118,11 +145,11 @@ final class TailPieces {
         for (TailsReply reply : replies) {
             Piece known = unmatched.remove(reply.getRanges(0).getStart());
             if (known == null
-                    || !known.isWholeReply
+                    || known.share.isPresent()
                     || !known.reply.getRangesList().equals(reply.getRangesList())) {
                 return Optional.empty();
             }
-            alike.add(new Piece(reply, known.keys, true));
+            alike.add(new Piece(reply, Optional.empty()));
         }
         return Optional.of(alike).filter(_ -> gaps.isEmpty() && alike.size() == pieces.size());
     }
@@ -131,9 +158,10 @@ final class TailPieces {
         return keys.hasEnd() ? Range.closedOpen(keys.start(), keys.end()) : Range.atLeast(keys.start());
     }
 
-    private Map<Long, RangeSet<Key>> keysByVersion() {
-        Map<Long, RangeSet<Key>> keys = new LinkedHashMap<>();
-        pieces.forEach(piece -> keys.put(piece.reply.getVersion(), piece.keys));
+    /** A reply's version stands for its ranges and rows. */
+    private Map<Long, Optional<RangeSet<Key>>> keysByVersion() {
+        Map<Long, Optional<RangeSet<Key>>> keys = new HashMap<>();
+        pieces.forEach(piece -> keys.put(piece.reply.getVersion(), piece.share));
         return keys;
     }
 

@@ -1,27 +1,30 @@
 package io.minitable.query.fetch;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletRoute;
-import io.minitable.protocol.TailRow;
 import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
+import io.minitable.rpc.tails.TailCaller;
+import io.minitable.rpc.tails.TailDifferences;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,8 +32,8 @@ import java.util.stream.Stream;
 
 /**
  * The rounds in which a gateway asks for one column's tail or limits, and which all its queries share. A round asks each
- * server that leads tablets of the table, and one whose tail has not changed answers with a few bytes. The controllers are
- * asked only who leads the keys that the last round lacked.
+ * server that leads tablets of the table, or their relays, and a tail that has not changed takes a few bytes. The controllers are
+ * asked only who leads the keys that the last round lacked, and only once no server has said that it has more to come.
  */
 final class TailRounds {
     /** A round serves for this long for each server, so that a busy gateway makes few calls. */
@@ -39,12 +42,10 @@ final class TailRounds {
     /** An older round would not reach the watermark that is taken next. Then only their running one at a time limits the rounds. */
     private static final Duration LONGEST_REUSE = Duration.ofMillis(20);
 
-    static final Duration TIMEOUT = Duration.ofSeconds(1);
-
     /** Keys that are missing in rounds further apart than this may have been there in between. */
     private static final Duration SAME_GAP = Duration.ofSeconds(30);
 
-    /** More gaps are looked up together with the keys between them. */
+    /** For each round. One leader that is found usually closes many gaps. */
     private static final int MAX_LOOKUPS = 16;
 
     /** A server's rows may be larger than the others', so it sends more than its share. */
@@ -52,7 +53,7 @@ final class TailRounds {
 
     private static final int LEAST_BYTES = 4096;
 
-    private final BiFunction<String, TailsRequest, CompletableFuture<TailsReply>> caller;
+    private final TailCaller caller;
     private final Function<KeyRange, CompletableFuture<List<TabletRoute>>> locator;
     private final BooleanSupplier mayNameRows;
     private final long tableId;
@@ -60,7 +61,11 @@ final class TailRounds {
     private final int position;
     private final boolean wantsRows;
     private CompletableFuture<Round> latest;
+
+    /** The least and the greatest timestamp that the queries want which wait for the next round. */
     private long nextWantedSince = Long.MAX_VALUE;
+
+    private long nextWantedThrough = Long.MIN_VALUE;
 
     /**
      * One round.
@@ -75,6 +80,7 @@ final class TailRounds {
             Map<String, TailsReply> leaders,
             List<KeyRange> gaps,
             long wantedSince,
+            long wantedThrough,
             long startedNanos,
             long missingSinceNanos) {
         boolean isWhole() {
@@ -93,8 +99,13 @@ final class TailRounds {
                     .orElse(0);
         }
 
-        private boolean serves(long since, long askedNanos) {
-            return wantedSince <= since
+        private TailsReply replyOf(String server) {
+            return leaders.getOrDefault(server, TailsReply.getDefaultInstance());
+        }
+
+        private boolean serves(long timestamp, long askedNanos) {
+            return wantedSince <= timestamp
+                    && (timestamp <= wantedThrough || !isWhole() || pieces.holdsAt(timestamp))
                     && askedNanos - startedNanos
                             <= Math.min(REUSE_PER_SERVER.toNanos() * leaders.size(), LONGEST_REUSE.toNanos());
         }
@@ -102,7 +113,7 @@ final class TailRounds {
 
     /** {@code mayNameRows} says whether all servers know how to leave out the rows that a gateway has. */
     TailRounds(
-            BiFunction<String, TailsRequest, CompletableFuture<TailsReply>> caller,
+            TailCaller caller,
             Function<KeyRange, CompletableFuture<List<TabletRoute>>> locator,
             BooleanSupplier mayNameRows,
             StoredColumn column,
@@ -117,14 +128,14 @@ final class TailRounds {
         long longAgo = System.nanoTime() - Duration.ofDays(1).toNanos();
         var nothing = new TailPieces(schema, position, List.of(), null);
         this.latest = CompletableFuture.completedFuture(
-                new Round(nothing, Map.of(), nothing.gaps(), Long.MAX_VALUE, longAgo, longAgo));
+                new Round(nothing, Map.of(), nothing.gaps(), Long.MAX_VALUE, 0, longAgo, longAgo));
     }
 
     boolean wantsRows() {
         return wantsRows;
     }
 
-    /** Blocks for a round that began just now or later, and whose replies were asked to reach back to the timestamp. */
+    /** Blocks for a round that began just now or later, and whose replies were asked to hold at the timestamp. */
     Round recent(long wantedSince, Cancellation cancellation) {
         return cancellation.await(begin(wantedSince));
     }
@@ -143,29 +154,31 @@ final class TailRounds {
             return latest;
         }
         nextWantedSince = Math.min(nextWantedSince, wantedSince);
+        nextWantedThrough = Math.max(nextWantedThrough, wantedSince);
         if (latest.isDone()) {
-            latest = start(latest.join(), nextWantedSince);
+            latest = start(latest.join(), nextWantedSince, nextWantedThrough);
             nextWantedSince = Long.MAX_VALUE;
+            nextWantedThrough = Long.MIN_VALUE;
         }
         return latest;
     }
 
-    private CompletableFuture<Round> start(Round last, long wantedSince) {
+    private CompletableFuture<Round> start(Round last, long wantedSince, long wantedThrough) {
         long startedNanos = System.nanoTime();
         return servers(last)
-                .thenCompose(servers -> Futures.all(servers.stream()
-                        .map(server -> ask(server, servers.size(), last, wantedSince))
-                        .toList()))
+                .thenCompose(servers -> ask(servers, last, wantedSince, wantedThrough))
                 .thenApplyAsync(answers -> after(
                         last,
                         answers.stream()
                                 .flatMap(Optional::stream)
                                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                         wantedSince,
+                        wantedThrough,
                         startedNanos));
     }
 
-    private Round after(Round last, Map<String, TailsReply> leaders, long wantedSince, long startedNanos) {
+    private Round after(
+            Round last, Map<String, TailsReply> leaders, long wantedSince, long wantedThrough, long startedNanos) {
         var pieces = new TailPieces(schema, position, leaders.values(), last.pieces);
         List<KeyRange> gaps = pieces.gaps();
         if (!gaps.isEmpty()) {
@@ -175,18 +188,26 @@ final class TailRounds {
         }
         boolean isSameGap = !last.isWhole() && startedNanos - last.startedNanos < SAME_GAP.toNanos();
         return new Round(
-                pieces, leaders, gaps, wantedSince, startedNanos, isSameGap ? last.missingSinceNanos : startedNanos);
+                pieces,
+                leaders,
+                gaps,
+                wantedSince,
+                wantedThrough,
+                startedNanos,
+                isSameGap ? last.missingSinceNanos : startedNanos);
     }
 
     /** The last round's leaders, and those that the controllers name in time for its gaps. */
     private CompletableFuture<Set<String>> servers(Round last) {
-        List<KeyRange> lookups = last.gaps.size() <= MAX_LOOKUPS
-                ? last.gaps
-                : List.of(new KeyRange(
-                        last.gaps.getFirst().start(), last.gaps.getLast().end()));
+        List<KeyRange> lookups = last.isScanning()
+                ? List.of()
+                : last.gaps.stream()
+                        .skip(ThreadLocalRandom.current().nextInt(Math.max(1, last.gaps.size() - MAX_LOOKUPS + 1)))
+                        .limit(MAX_LOOKUPS)
+                        .toList();
         return Futures.all(lookups.stream().map(locator).toList())
                 .exceptionally(_ -> List.of())
-                .completeOnTimeout(List.of(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(List.of(), TailCaller.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(routes -> Stream.concat(
                                 last.leaders.keySet().stream(),
                                 routes.stream().flatMap(Collection::stream).flatMap(TailRounds::mayLead))
@@ -199,55 +220,31 @@ final class TailRounds {
                 .map(NodeRef::getAddress);
     }
 
-    /** Empty if the server does not answer, or leads nothing. */
-    private CompletableFuture<Optional<Map.Entry<String, TailsReply>>> ask(
-            String server, int serverCount, Round last, long wantedSince) {
-        TailsReply known = last.leaders.getOrDefault(server, TailsReply.getDefaultInstance());
-        int share = Math.clamp(SURPLUS * TailRows.MAX_BYTES / serverCount, LEAST_BYTES, TailRows.MAX_BYTES);
-        TailsRequest request = TailsRequest.newBuilder()
+    /** Each server with its whole reply, or empty if it does not answer or leads nothing. */
+    private CompletableFuture<List<Optional<Map.Entry<String, TailsReply>>>> ask(
+            Set<String> servers, Round last, long wantedSince, long wantedThrough) {
+        int share =
+                Math.clamp(SURPLUS * TailRows.MAX_BYTES / Math.max(1, servers.size()), LEAST_BYTES, TailRows.MAX_BYTES);
+        TailsRequest.Builder request = TailsRequest.newBuilder()
                 .setTableId(tableId)
                 .setSchema(Messages.of(schema))
                 .setColumn(position)
                 .setMaxBytes(wantsRows ? share : 0)
-                .setKnownVersion(known.getVersion())
-                .setWantedSince(wantedSince)
-                .setKnownThrough(mayNameRows.getAsBoolean() ? known.getThrough() : 0)
-                .build();
-        return caller.apply(server, request)
-                .thenCompose(reply -> completed(reply, known)
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> caller.apply(
-                                server,
-                                request.toBuilder()
-                                        .clearKnownVersion()
-                                        .clearKnownThrough()
-                                        .build())))
-                .thenApply(reply -> Optional.of(Map.entry(server, reply))
-                        .filter(_ -> reply.getRangesCount() > 0 || reply.getIsScanning()))
-                .exceptionally(_ -> Optional.empty());
-    }
-
-    /** The reply with what it has left to the known one. Empty if that lacks a row, as it does once a threshold has moved. */
-    private static Optional<TailsReply> completed(TailsReply reply, TailsReply known) {
-        if (reply.getVersion() == known.getVersion()) {
-            return Optional.of(known.toBuilder()
-                    .setThrough(reply.getThrough())
-                    .setSince(reply.getSince())
-                    .setLimits(reply.getLimits())
-                    .setIsScanning(reply.getIsScanning())
-                    .setUnscannedBytes(reply.getUnscannedBytes())
-                    .build());
-        }
-        Map<Long, TailRow> byId = HashMap.newHashMap(known.getRowsCount());
-        known.getRowsList().forEach(row -> byId.put(TailRows.id(row), row));
-        TailsReply.Builder whole = reply.toBuilder().clearKnownRows();
-        for (int i = 0; i < reply.getKnownRowsCount(); i++) {
-            TailRow row = byId.get(reply.getKnownRows(i));
-            if (row == null) {
-                return Optional.empty();
-            }
-            whole.addRows(row);
-        }
-        return Optional.of(whole.build());
+                .setWantedSince(wantedSince);
+        boolean namesRows = mayNameRows.getAsBoolean();
+        Map<String, TailsRequest> requests = Maps.toMap(
+                servers,
+                server -> request.setKnownVersion(last.replyOf(server).getVersion())
+                        .setKnownThrough(namesRows ? last.replyOf(server).getThrough() : 0)
+                        .build());
+        Map<String, CompletableFuture<TailsReply>> replies = caller.callAll(requests, wantedThrough);
+        return Futures.all(requests.entrySet().stream()
+                .map(asked -> requireNonNull(replies.get(asked.getKey()))
+                        .thenCompose(reply -> TailDifferences.completed(
+                                reply, last.replyOf(asked.getKey()), caller, asked.getKey(), asked.getValue()))
+                        .thenApply(reply -> Optional.of(Map.entry(asked.getKey(), reply))
+                                .filter(_ -> reply.getRangesCount() > 0 || reply.getIsScanning()))
+                        .exceptionally(_ -> Optional.empty()))
+                .toList());
     }
 }

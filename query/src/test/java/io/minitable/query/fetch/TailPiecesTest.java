@@ -9,8 +9,12 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailsReply;
 import io.minitable.rpc.Messages;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TailPiecesTest {
@@ -62,6 +66,40 @@ class TailPiecesTest {
                         .tailAt(101)
                         .size())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void anyRepliesAreCutAsIfEachKeyWereLookedUpByItself() {
+        var random = new Random(1);
+        for (int trial = 0; trial < 500; trial++) {
+            List<TailsReply> replies = new ArrayList<>();
+            int[] newest = new int[12];
+            for (int through = 1, count = random.nextInt(6); through <= count; through++) {
+                int start = random.nextInt(12);
+                int end = random.nextInt(start + 1, 13);
+                var keys = new KeyRange(
+                        start == 0 ? Key.EMPTY : Key.of((long) start), end == 12 ? Key.EMPTY : Key.of((long) end));
+                replies.add(reply(through, keys, IntStream.range(start, end).toArray()));
+                Arrays.fill(newest, start, end, through);
+            }
+
+            var pieces = new TailPieces(SCHEMA, 0, replies, null);
+
+            for (int id = 0; id < newest.length; id++) {
+                Key key = Key.of((long) id);
+                assertThat(pieces.gaps().stream().anyMatch(gap -> gap.contains(key)))
+                        .isEqualTo(newest[id] == 0);
+            }
+            assertThat(pieces.tailAt(0).size())
+                    .isEqualTo(
+                            Arrays.stream(newest).filter(through -> through > 0).count());
+            assertThat(pieces.replies())
+                    .containsExactlyInAnyOrderElementsOf(Arrays.stream(newest)
+                            .filter(through -> through > 0)
+                            .distinct()
+                            .mapToObj(through -> replies.get(through - 1))
+                            .toList());
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
+import io.minitable.rpc.tails.TailCaller;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ class TailRoundsTest {
     private CompletableFuture<TailsReply> ask(String server, TailsRequest request) {
         asked.add(server);
         if (lateOnce.remove(server)) {
-            return new CompletableFuture<TailsReply>().orTimeout(TailRounds.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return new CompletableFuture<TailsReply>().orTimeout(TailCaller.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         }
         TailsReply.Builder reply = TailsReply.newBuilder().setVersion(request.getKnownVersion() + 1);
         HALVES.stream()

@@ -7,6 +7,8 @@ import io.minitable.protocol.Empty;
 import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.QueryLeases;
 import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.RelayedTailsReply;
+import io.minitable.protocol.RelayedTailsRequest;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.TabletQueryRequest;
 import io.minitable.protocol.TailsCopy;
@@ -32,6 +34,9 @@ public final class QueryMethods {
     /** The largest values of a column, for the bounds of sums. Every tablet server answers, for what it leads. */
     public static final Method<TailsRequest, TailsReply> TAILS =
             Method.bulk("tablet.tails", TailsRequest.parser(), TailsReply.parser());
+
+    public static final Method<RelayedTailsRequest, RelayedTailsReply> RELAY_TAILS =
+            Method.bulk("tablet.relay_tails", RelayedTailsRequest.parser(), RelayedTailsReply.parser());
 
     public static final Method<TailsKept, Empty> TAILS_KEPT =
             Method.bulk("tablet.tails_kept", TailsKept.parser(), Empty.parser());

@@ -10,6 +10,7 @@ import io.minitable.protocol.TailsReply;
 import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
+import io.minitable.rpc.tails.TailDifferences;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -42,19 +43,15 @@ record TailReport(TailsReply.Builder reply, List<FollowedScan> loose) {
         if (reply.getVersion() != request.getKnownVersion()) {
             parts.forEach(part -> reply.addRanges(Messages.of(part.keys)));
             if (wantsRows) {
-                for (TailRow row : thinned(parts, tail -> tail.rows(column), request.getMaxBytes())) {
-                    if (request.getKnownThrough() > 0 && row.getCommitTimestamp() <= request.getKnownThrough()) {
-                        reply.addKnownRows(TailRows.id(row));
-                    } else {
-                        reply.addRows(row);
-                    }
-                }
+                reply.addAllRows(thinned(parts, tail -> tail.rows(column), request.getMaxBytes()));
                 reply.addAllRows(thinned(
                         parts, tail -> tail.removed(column).after(request.getWantedSince()), request.getMaxBytes()));
             }
         }
         if (wantsRows) {
-            return new TailReport(reply, List.of());
+            return new TailReport(
+                    TailDifferences.abridged(reply.build(), request.getKnownVersion(), request.getKnownThrough()),
+                    List.of());
         }
         reply.setLimits(parts.stream()
                 .map(part -> part.scan.tail.limits(column).range())

@@ -68,6 +68,10 @@ public final class TailService {
         environment.rpc().serve(QueryMethods.TAILS, service::serve);
         environment.rpc().serve(QueryMethods.TAILS_KEPT, service::hear);
         environment.rpc().serve(QueryMethods.COPY_TAILS, service::copy);
+        TailRelay.start(
+                environment,
+                address -> address.equals(environment.self().getAddress())
+                        || cluster.otherTabletServers().contains(address));
         environment.loop().every(INTERVAL, service::maintain);
         replicas.onCommitsChange(service::noteCommits);
     }
