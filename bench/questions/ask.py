@@ -46,8 +46,8 @@ class Question(NamedTuple):
     sql: str
 
 
-def read_questions() -> list[Question]:
-    found = re.findall(r"^-- (\w+) (\w+) \(([\w, ]*)\): [^\n]*\n(.*?);$", (HERE / "questions.sql").read_text(), re.M | re.S)
+def read_questions(file: Path) -> list[Question]:
+    found = re.findall(r"^-- (\w+) (\w+) \(([\w, ]*)\): [^\n]*\n(.*?);$", file.read_text(), re.M | re.S)
     return [Question(name, kind, re.findall(r"\w+", key), sql) for name, kind, key, sql in found]
 
 
@@ -260,10 +260,12 @@ def main() -> None:
     parser.add_argument("--no-sites", action="store_true", help="load host as a plain column, and make only samples of rows")
     parser.add_argument("--skip-load", action="store_true", help="use the tables and samples that are there")
     parser.add_argument("--answers", type=Path, default=Path("answers.json"), help="keeps PostgreSQL's answers (default %(default)s)")
+    parser.add_argument("--questions", type=Path, default=HERE / "questions.sql", help="another file of them, such as second-questions.sql")
     parser.add_argument("--only", default="", metavar="PATTERN", help="ask only the questions whose name or kind matches")
     options = parser.parse_args()
 
-    questions = [question for question in read_questions() if any(re.search(options.only, text) for text in (question.name, question.kind))]
+    questions = [question for question in read_questions(options.questions)
+                 if any(re.search(options.only, text) for text in (question.name, question.kind))]
     postgres, admin = connect(options.postgres), connect(options.minitable)
     admin.execute("SET minitable.allow_large_scans = on")
     if not options.skip_load:
