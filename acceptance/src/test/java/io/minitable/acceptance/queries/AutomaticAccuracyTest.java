@@ -213,7 +213,7 @@ class AutomaticAccuracyTest {
         }
     }
 
-    /** It also demands that the answers are as good as was asked. */
+    /** Those without a blank. It also demands that all answers are as good as was asked, and that most rows of each are shown. */
     private static int daysAnswered(String family, String table) throws SQLException {
         String now = cluster.value(
                 "INSERT INTO %s (url) VALUES ('mark') ON CONFLICT (url) DO UPDATE SET bytes = NULL RETURNING _commit_ts"
@@ -232,8 +232,16 @@ class AutomaticAccuracyTest {
                 String sql = family.replace("$", pages.formatted(table, "day = '" + dateOf(day) + "'"));
                 String byKeys = family.replace("$", pages.formatted(table, "url LIKE '" + SEED + "-" + day + "-%'"));
                 try {
-                    figures.addAll(largeFigures(TestCluster.query(sampler, sql), cluster.query(byKeys)));
-                    answered++;
+                    Map<String, double[]> answer = byLabel(TestCluster.query(sampler, sql));
+                    Map<String, double[]> truths = byLabel(cluster.query(byKeys));
+                    int rows = answer.size();
+                    answer.entrySet()
+                            .removeIf(row -> row.getValue().length == 0 && truths.get(row.getKey()).length > 0);
+                    assertThat(2 * answer.size())
+                            .as("twice the rows that are not blank in %s", sql)
+                            .isGreaterThan(rows);
+                    figures.addAll(largeFigures(answer, truths));
+                    answered += answer.size() == rows ? 1 : 0;
                 } catch (SQLException refusal) {
                     assertThat(refusal.getSQLState()).as("%s: %s", sql, refusal).isEqualTo("0A000");
                 }
@@ -253,14 +261,10 @@ class AutomaticAccuracyTest {
         return (double) figures.stream().filter(test).count() / Math.max(1, figures.size());
     }
 
-    /** Those that are at least a fifth of their column's largest, in the source. A cell that is left blank has none. */
-    private static List<Figure> largeFigures(List<List<String>> answer, List<List<String>> exact) {
-        Map<String, double[]> truths = byLabel(exact);
+    /** Those that are at least a fifth of their column's largest, in the source. */
+    private static List<Figure> largeFigures(Map<String, double[]> answer, Map<String, double[]> truths) {
         List<Figure> figures = new ArrayList<>();
-        byLabel(answer).forEach((label, estimates) -> {
-            if (estimates.length == 0) {
-                return;
-            }
+        answer.forEach((label, estimates) -> {
             assertThat(estimates).hasSameSizeAs(truths.get(label));
             IntStream.range(0, estimates.length)
                     .filter(i -> truths.values().stream()

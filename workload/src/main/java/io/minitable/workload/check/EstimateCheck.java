@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * unknown outcome touches a group, the number has to lie between the two possibilities. A distinct count is estimated
  * by a method of the servers' choosing, so it only has to be at least what the sample holds. It may be NULL where the
  * bounds that those rows give are not within twofold of it. An answer that says it is rough may leave figures NULL, but not a count
- * that those rows give precisely enough, nor most of them.
+ * that those rows give precisely enough, nor most of them, nor more than a fifth of a ranking's.
  */
 final class EstimateCheck {
     private static final double RELATIVE_ROUNDING = 1e-9;
@@ -37,6 +37,8 @@ final class EstimateCheck {
 
     /** Most figures must be left among so many first rows, or in all. */
     private static final int FIRST_ROWS = 20;
+
+    private static final int ROWS_TO_BLANK_IN_RANKING = 5;
 
     /** With up to so many rows in doubt, each choice among them is tried. */
     private static final int MOST_ROWS_TRIED = 8;
@@ -73,7 +75,7 @@ final class EstimateCheck {
             return;
         }
         Map<String, Bounds> expected = expect(estimate.panel(), estimate.stamp());
-        boolean mayHaveBlanks = estimate.blankAbove() > 0 && isMostLeft(estimate.groups());
+        boolean mayHaveBlanks = estimate.blankAbove() > 0 && isEnoughLeft(estimate);
         for (Group group : estimate.groups()) {
             Bounds bounds = expected.remove(group.name());
             boolean isBlank = mayHaveBlanks && Double.isNaN(group.value());
@@ -90,13 +92,15 @@ final class EstimateCheck {
         verdict.count("estimates", 1);
     }
 
-    private static boolean isMostLeft(List<Group> groups) {
-        return Stream.of(groups, groups.subList(0, Math.min(FIRST_ROWS, groups.size())))
-                .anyMatch(some -> 2
-                                * some.stream()
-                                        .filter(group -> Double.isNaN(group.value()))
-                                        .count()
-                        < some.size());
+    private static boolean isEnoughLeft(Estimate estimate) {
+        List<Group> groups = estimate.groups();
+        return (estimate.panel().top() == 0 || ROWS_TO_BLANK_IN_RANKING * blanksIn(groups) <= groups.size())
+                && Stream.of(groups, groups.subList(0, Math.min(FIRST_ROWS, groups.size())))
+                        .anyMatch(some -> 2 * blanksIn(some) < some.size());
+    }
+
+    private static long blanksIn(List<Group> groups) {
+        return groups.stream().filter(group -> Double.isNaN(group.value())).count();
     }
 
     /** Only a count's interval follows from the sample's rows alone. The others also rest on the source's outliers. */

@@ -109,7 +109,8 @@ public sealed interface Event {
     /**
      * A panel's answer.
      *
-     * @param blankAbove the relative error above which it says that its figures are NULL, or 0 if it says no such thing
+     * @param blankAbove the relative error above which the reader's own settings let a figure be NULL. It is 0 at a fixed rate, and if the answer does not say
+     *     that it is rough
      */
     record Estimate(Stamp stamp, Panel panel, List<Group> groups, double blankAbove) implements SampleRead {}
 }

@@ -161,6 +161,12 @@ public final class Plan {
         return ownIndex * parts + part;
     }
 
+    /** The relative error within which the manual promises a figure at the automatic rate: {@code max_error}, and under {@code best} at least 25%. */
+    double roughestShown() {
+        return Math.max(
+                best ? 0.25 : 0, autoError == null ? 0.05 : autoError.fraction().doubleValue());
+    }
+
     /** As {@code minitable.sample} takes it. Null is the automatic rate. */
     String settingOf(@Nullable Rate sample) {
         return sample != null ? sample.toString() : best ? "best" : "auto";

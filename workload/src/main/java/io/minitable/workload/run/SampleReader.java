@@ -26,16 +26,15 @@ final class SampleReader implements AutoCloseable {
     private static final Pattern NOTICE =
             Pattern.compile("sample=(off|[\\d.]+)%?(?: by=\\S+)? watermark=(\\d+) age_ms=(\\d+) stale=(true|false)");
 
-    private static final Pattern ROUGH =
-            Pattern.compile("no sample meets minitable.max_error: the figures are within ([\\d.]+)%");
+    private static final String ROUGH = "no sample meets minitable.max_error";
 
     private final Connection connection;
     private final Plan plan;
     private long minWatermark;
     private boolean pinned;
 
-    /** See {@link Event.Estimate}. It is of the last answer. */
-    private double blankAbove;
+    /** Whether the last answer said that it may have blanks. */
+    private boolean wasRough;
 
     interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
@@ -99,7 +98,7 @@ final class SampleReader implements AutoCloseable {
             double value = row.getDouble(2);
             return new Event.Group(name, row.wasNull() ? Double.NaN : value);
         });
-        return new Event.Estimate(stamp, panel, groups, blankAbove);
+        return new Event.Estimate(stamp, panel, groups, rate == null && wasRough ? plan.roughestShown() : 0);
     }
 
     Event.Listing list(SampleName sample, Keys keys) throws SQLException {
@@ -149,7 +148,7 @@ final class SampleReader implements AutoCloseable {
                 into.add(reader.read(rows));
             }
             Matcher notice = findNotice(statement.getWarnings(), rate);
-            blankAbove = blankAboveIn(statement.getWarnings());
+            wasRough = saysRough(statement.getWarnings());
             return new Stamp(
                     notice.group(1),
                     Long.parseLong(notice.group(2)),
@@ -163,14 +162,13 @@ final class SampleReader implements AutoCloseable {
         }
     }
 
-    private static double blankAboveIn(@Nullable SQLWarning first) {
+    private static boolean saysRough(@Nullable SQLWarning first) {
         for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
-            Matcher rough = ROUGH.matcher(String.valueOf(warning.getMessage()));
-            if (rough.find()) {
-                return Double.parseDouble(rough.group(1)) / 100;
+            if (String.valueOf(warning.getMessage()).contains(ROUGH)) {
+                return true;
             }
         }
-        return 0;
+        return false;
     }
 
     private Matcher findNotice(SQLWarning first, @Nullable Rate rate) throws SQLException {

@@ -275,8 +275,14 @@ class CheckerTest {
 
     /** The sample then has one page each in English, German and French. Such a count is within 500%. */
     @ParameterizedTest
-    @CsvSource({"eng, 0.25, true", "eng, 0, false", "eng, 5, false", "eng deu, 0.25, false"})
-    void aFewRoughFiguresMayBeBlankIfTheAnswerSaysSo(String blank, double blankAbove, boolean right)
+    @CsvSource({
+        "eng, 0.25, 0, true",
+        "eng, 0, 0, false",
+        "eng, 5, 0, false",
+        "eng deu, 0.25, 0, false",
+        "eng, 0.25, 3, false"
+    })
+    void aFewRoughFiguresMayBeBlankIfTheAnswerSaysSo(String blank, double blankAbove, int top, boolean right)
             throws IOException {
         List<String> keys = IntStream.range(0, 100)
                 .mapToObj(number -> "de.example/" + number)
@@ -285,7 +291,8 @@ class CheckerTest {
         List<Group> groups = Stream.of("eng", "deu", "fra")
                 .map(language -> new Group(language, blank.contains(language) ? Double.NaN : 2))
                 .toList();
-        Panel panel = new Panel(Panel.Dimension.LANG, Panel.Measure.COUNT, null, null, null, null, null, null, null, 0);
+        Panel panel =
+                new Panel(Panel.Dimension.LANG, Panel.Measure.COUNT, null, null, null, null, null, null, null, top);
         assertFaults(
                 right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
                 put(new Seen(keys.get(0), 7, new Page(7, "host", "deu", "text/html", 200, 1, 0))),
