@@ -179,12 +179,22 @@ final class SalvageCommand implements Callable<Integer> {
     /** The last version of each row, with its commit timestamp, by which an operator picks the lost ones. */
     private void printSampleStore(CSVPrinter out) throws IOException {
         try (ColumnShard store = ColumnStorage.inspect(file)) {
-            TableSchema schema = store.schema().withoutDropped();
+            TableSchema schema = withoutUnsampled(store.schema());
             printHeaderWithTimestamp(schema, out);
             for (long bandId : store.floors().keySet()) {
                 store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> printWithTimestamp(schema, row, out));
             }
         }
+    }
+
+    /** Their NULLs would overwrite the source's values if the rows were written back. */
+    private static TableSchema withoutUnsampled(TableSchema stored) {
+        TableSchema schema = stored;
+        for (int position : stored.liveColumns()) {
+            Column column = stored.columns().get(position);
+            schema = column.unsampled() ? schema.withColumn(position, column.asDropped(position)) : schema;
+        }
+        return schema.withoutDropped();
     }
 
     private void printTabletRows(CSVPrinter out) throws IOException {

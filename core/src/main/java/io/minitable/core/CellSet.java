@@ -26,6 +26,15 @@ public record CellSet(ByteString bits) {
         return of(cells);
     }
 
+    public CellSet intersection(CellSet other) {
+        return of(stream().filter(other::contains));
+    }
+
+    /** The cells' numbers, rising. */
+    public IntStream stream() {
+        return BitSet.valueOf(bits.toByteArray()).stream();
+    }
+
     public boolean isEmpty() {
         return bits.isEmpty();
     }

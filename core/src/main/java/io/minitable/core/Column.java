@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param hidden whether it is the key that a table without a primary key was given, which SQL shows only where it is named
  * @param generation how it follows from the key, if it does. The source's cell of such a column is never read.
  * @param collation the default unless it holds text
+ * @param unsampled whether samples leave it out. It stays so when it is dropped.
  */
 public record Column(
         String name,
@@ -21,18 +22,19 @@ public record Column(
         boolean dropped,
         boolean hidden,
         @Nullable Generation generation,
-        Collation collation) {
+        Collation collation,
+        boolean unsampled) {
 
     /** Its values are random, so that rows spread over the tablets, and a sample has its share of rows that are equal. */
     public static final Column ROW_ID =
-            new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null, Collation.DEFAULT);
+            new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null, Collation.DEFAULT, false);
 
     public Column {
         defaultValue = defaultValue == null ? null : type.coerce(defaultValue);
     }
 
     public Column(String name, ColumnType type, boolean notNull, @Nullable Object defaultValue) {
-        this(name, type, notNull, defaultValue, null, false, false, null, Collation.DEFAULT);
+        this(name, type, notNull, defaultValue, null, false, false, null, Collation.DEFAULT, false);
     }
 
     /** A column that may be NULL, and is by default. */
@@ -41,27 +43,34 @@ public record Column(
     }
 
     public Column withName(String newName) {
-        return new Column(newName, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, collation);
+        return new Column(
+                newName, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, collation, unsampled);
     }
 
     public Column withNotNull(boolean required) {
-        return new Column(name, type, required, defaultValue, defaultSql, dropped, hidden, generation, collation);
+        return new Column(
+                name, type, required, defaultValue, defaultSql, dropped, hidden, generation, collation, unsampled);
     }
 
     public Column withDefaultSql(String sql) {
-        return new Column(name, type, notNull, defaultValue, sql, dropped, hidden, generation, collation);
+        return new Column(name, type, notNull, defaultValue, sql, dropped, hidden, generation, collation, unsampled);
     }
 
     public Column withDefaultValue(@Nullable Object value) {
-        return new Column(name, type, notNull, value, defaultSql, dropped, hidden, generation, collation);
+        return new Column(name, type, notNull, value, defaultSql, dropped, hidden, generation, collation, unsampled);
     }
 
     public Column withCollation(Collation other) {
-        return new Column(name, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, other);
+        return new Column(name, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, other, unsampled);
     }
 
-    public Column generatedAs(Generation expression) {
-        return new Column(name, type, notNull, null, null, dropped, hidden, expression, collation);
+    public Column withUnsampled(boolean isLeftOut) {
+        return new Column(
+                name, type, notNull, defaultValue, defaultSql, dropped, hidden, generation, collation, isLeftOut);
+    }
+
+    public Column generatedAs(@Nullable Generation expression) {
+        return new Column(name, type, notNull, null, null, dropped, hidden, expression, collation, unsampled);
     }
 
     public boolean isGenerated() {
@@ -86,7 +95,8 @@ public record Column(
                 true,
                 false,
                 generation,
-                collation);
+                collation,
+                unsampled);
     }
 
     /** The value as this column stores it, or an error if the column does not take it. */

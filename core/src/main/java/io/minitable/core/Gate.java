@@ -35,6 +35,9 @@ public enum Gate {
     /** {@code minitable.sample = 'best'} as a role's setting, {@code minitable_rate} and {@code minitable_error}. */
     ROUGH_ANSWERS(6),
 
+    /** Columns that samples leave out. */
+    UNSAMPLED_COLUMNS(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

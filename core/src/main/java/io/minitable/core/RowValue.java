@@ -52,6 +52,31 @@ public final class RowValue {
         return padded.build();
     }
 
+    /** The row with NULL in place of the values of these cells. It is the same array if they have none. */
+    public static byte[] without(byte[] row, CellSet cleared) {
+        int clearedBytes = 0;
+        Cursor cells = new Cursor(row);
+        for (int cell = 0; !cleared.isEmpty() && cells.hasNext(); cell++) {
+            cells.next();
+            clearedBytes += cleared.contains(cell) && cells.header >= LENGTH_BIAS ? cells.length() + 1 : 0;
+        }
+        if (clearedBytes == 0) {
+            return row;
+        }
+
+        Builder kept = new Builder(row.length - clearedBytes + Long.BYTES);
+        cells = new Cursor(row);
+        for (int cell = 0; cells.hasNext(); cell++) {
+            cells.next();
+            if (cleared.contains(cell) && !cells.isAbsent()) {
+                kept.add(null);
+            } else {
+                kept.copy(cells);
+            }
+        }
+        return kept.out.toByteArray();
+    }
+
     /** The number of cells. Fails unless the bytes are a well-formed row. */
     public static int cellCount(ByteString row) {
         return count(row, true);

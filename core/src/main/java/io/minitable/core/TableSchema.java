@@ -40,6 +40,7 @@ public final class TableSchema {
     private final int[] cellColumns;
 
     private final int lastDroppedCell;
+    private final CellSet unsampledCells;
 
     private final List<ColumnType> keyTypes;
     private final @Nullable Expiry expiry;
@@ -82,6 +83,9 @@ public final class TableSchema {
         this.generatedColumns =
                 valueColumns.stream().filter(i -> columns.get(i).isGenerated()).toList();
         this.keyTypes = keyColumns.stream().map(i -> columns.get(i).type()).toList();
+        this.unsampledCells = CellSet.of(IntStream.range(0, valueColumns.size())
+                .filter(cell -> columns.get(valueColumns.get(cell)).unsampled()));
+
         if (columns.size() > MAX_COLUMNS) {
             throw new SqlState("54011").error("tables can have at most " + MAX_COLUMNS + " columns");
         }
@@ -123,6 +127,10 @@ public final class TableSchema {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "key column \"" + column.name() + "\" cannot be generated",
                     "Generated columns are computed from the key.");
+        }
+        if (column.unsampled()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "key column \"" + column.name() + "\" cannot be unsampled", "Samples know each row by its key.");
         }
         if (!column.type().canBeKey()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
@@ -371,6 +379,26 @@ public final class TableSchema {
         return lastDroppedCell < 0
                 ? CellSet.NONE
                 : CellSet.of(IntStream.rangeClosed(0, lastDroppedCell).filter(this::isDropped));
+    }
+
+    /** The cells of the columns that samples leave out, with those that were dropped since. */
+    public CellSet unsampledCells() {
+        return unsampledCells;
+    }
+
+    /** The columns as a shard that leaves out these cells stores them. It computes none of those, so they are all NULL. */
+    public TableSchema leavingOut(CellSet cells) {
+        if (cells.isEmpty() && unsampledCells.isEmpty()) {
+            return this;
+        }
+
+        List<Column> stored = new ArrayList<>(columns);
+        for (int cell = 0; cell < valueColumns.size(); cell++) {
+            int position = valueColumns.get(cell);
+            Column column = columns.get(position).withUnsampled(cells.contains(cell));
+            stored.set(position, column.unsampled() && column.isGenerated() ? column.generatedAs(null) : column);
+        }
+        return new TableSchema(stored, keyColumns, expiry);
     }
 
     /** Whether one of these cells is that of a column which is not dropped. */

@@ -43,7 +43,7 @@ public final class ColumnMarks {
                 : mark.getCount() > 0 && hashes[mark.getCount() - 1] != mark.getHash();
     }
 
-    /** What stays of a column when it is renamed, dropped or given another default. */
+    /** What stays of a column when it is renamed, dropped, left out of samples or given another default. */
     public static ColumnDescriptor asMade(ColumnDescriptor column) {
         return column.toBuilder()
                 .setName(firstName(column))
@@ -51,6 +51,7 @@ public final class ColumnMarks {
                 .clearDefaultSql()
                 .clearDropped()
                 .clearNotNull()
+                .clearUnsampled()
                 .build();
     }
 

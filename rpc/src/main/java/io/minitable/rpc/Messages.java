@@ -1,6 +1,7 @@
 package io.minitable.rpc;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.CellSet;
 import io.minitable.core.Cells;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Collation;
@@ -26,6 +27,7 @@ import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SamplingDescriptor;
 import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import java.time.Duration;
@@ -177,6 +179,10 @@ public final class Messages {
                 Duration.of(rule.getEveryMicros(), ChronoUnit.MICROS));
     }
 
+    public static CellSet unsampledCells(ShardDescriptor shard) {
+        return new CellSet(shard.getUnsampledCells());
+    }
+
     public static TableSchema schema(SchemaDescriptor schema) {
         return new TableSchema(
                 schema.getColumnsList().stream().map(Messages::column).toList(),
@@ -192,7 +198,8 @@ public final class Messages {
                 .setScale(column.type().scale())
                 .setNotNull(column.notNull())
                 .setDropped(column.dropped())
-                .setHidden(column.hidden());
+                .setHidden(column.hidden())
+                .setUnsampled(column.unsampled());
         if (column.type().elementKind() != null) {
             message.setElementKind(column.type().elementKind().name());
         }
@@ -235,7 +242,8 @@ public final class Messages {
                                 column.getGeneratedKeyNamesList(),
                                 ClusterVersion.stored(column.getGeneratedVersion()))
                         : null,
-                column.getCollation().isEmpty() ? Collation.DEFAULT : Collation.valueOf(column.getCollation()));
+                column.getCollation().isEmpty() ? Collation.DEFAULT : Collation.valueOf(column.getCollation()),
+                column.getUnsampled());
     }
 
     public static Failure of(MinitableException error) {

@@ -14,9 +14,21 @@ import java.util.stream.IntStream;
  * Judges whether a replica is ready to take over from others.
  *
  * @param readyBands the bands that can be read
+ * @param unsampledChangedMicros as in the table's descriptor
  */
-record Handover(Reports reports, List<BandDescriptor> readyBands, long watermark, long retentionMicros) {
+record Handover(
+        Reports reports,
+        List<BandDescriptor> readyBands,
+        long watermark,
+        long retentionMicros,
+        long unsampledChangedMicros) {
     private static final long CURRENT_MICROS = Micros.PER_SECOND / 2;
+
+    /**
+     * Shards that have their new columns this soon after the change take over at once, and reads cannot go back across it. Later ones wait
+     * for the retention, since nobody would expect a read to fail then.
+     */
+    private static final long QUICK_CHANGE_MICROS = 30 * Micros.PER_SECOND;
 
     /** In each sample it must be current, and reach back over the retention or else as far as any replica of the old shard does. */
     boolean canTakeOver(ShardDescriptor shard, NodeRef replica, ShardDescriptor old) {
@@ -32,7 +44,12 @@ record Handover(Reports reports, List<BandDescriptor> readyBands, long watermark
             ShardDescriptor shard, NodeRef replica, ShardDescriptor old, List<BandDescriptor> bands) {
         long oldFloor =
                 reports.spans(old, bands).stream().mapToLong(Span::floor).min().orElse(Long.MAX_VALUE);
-        long neededFloor = Math.max(watermark - retentionMicros, oldFloor);
+        long retained = Math.max(watermark - retentionMicros, oldFloor);
+        if (!shard.getUnsampledCells().equals(old.getUnsampledCells())) {
+            retained = Math.max(
+                    retained, Math.min(unsampledChangedMicros + QUICK_CHANGE_MICROS, watermark - CURRENT_MICROS));
+        }
+        long neededFloor = retained;
         return reports.span(shard, replica, bands)
                 .filter(span -> span.floor() <= neededFloor && span.frontier() >= watermark - CURRENT_MICROS)
                 .isPresent();

@@ -179,8 +179,9 @@ public final class ShardManager implements ControlPlugin {
         for (TableDescriptor table : tables) {
             ShardPlanner planner = planner(table, servers);
             List<ShardDescriptor> shards = table.getShardsList();
-            Optional<List<ShardDescriptor>> next = Optional.of(planner.maintain(shards))
-                    .filter(maintained -> !maintained.equals(shards))
+            Optional<List<ShardDescriptor>> next = Optional.of(planner.followUnsampledColumns(shards))
+                    .filter(followed -> !followed.equals(shards))
+                    .or(() -> Optional.of(planner.maintain(shards)).filter(maintained -> !maintained.equals(shards)))
                     .or(() -> splitLargest(table, planner))
                     .or(() -> small.run(shards, loop.nanoTime()).map(run -> planner.merge(shards, run)))
                     .or(() -> mayBalance && table.getBandsCount() > 0 ? balance(shards, planner) : Optional.empty());
@@ -320,6 +321,12 @@ public final class ShardManager implements ControlPlugin {
 
         return new ShardPlanner(
                 servers,
-                new Handover(keeper.reports(), readyBands(table), keeper.watermark(table.getId()), retentionMicros));
+                new Handover(
+                        keeper.reports(),
+                        readyBands(table),
+                        keeper.watermark(table.getId()),
+                        retentionMicros,
+                        table.getUnsampledChangedMicros()),
+                context.catalog().table(table.getId()).orElseThrow().schema().unsampledCells());
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.control.shard;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.NodeRef;
@@ -19,8 +20,10 @@ public final class ShardPlanner {
 
     private final SampleServers servers;
     private final Handover handover;
+    private final CellSet unsampled;
 
-    ShardPlanner(SampleServers servers, Handover handover) {
+    ShardPlanner(SampleServers servers, Handover handover, CellSet unsampled) {
+        this.unsampled = unsampled;
         this.servers = servers;
         this.handover = handover;
     }
@@ -46,6 +49,30 @@ public final class ShardPlanner {
                         ? shard.toBuilder().setBuilding(false).build()
                         : shard)
                 .toList();
+    }
+
+    /**
+     * Has a shard built in place of each that leaves out other cells than the table now does. One that is itself being built begins again,
+     * under a new id.
+     */
+    List<ShardDescriptor> followUnsampledColumns(List<ShardDescriptor> shards) {
+        Counterparts counterparts = new Counterparts(shards);
+        List<ShardDescriptor> next = new ArrayList<>();
+        for (ShardDescriptor shard : shards) {
+            boolean isOutdated = !Messages.unsampledCells(shard).equals(unsampled);
+            if (!isOutdated || !shard.getBuilding()) {
+                next.add(shard);
+            }
+            if (isOutdated && (shard.getBuilding() || counterparts.isAtRest(shard))) {
+                // The same servers, which keeps the balance and the feeders of each.
+                next.add(shard.toBuilder()
+                        .clearId()
+                        .setBuilding(true)
+                        .setUnsampledCells(unsampled.bits())
+                        .build());
+            }
+        }
+        return next;
     }
 
     private boolean canAllTakeOver(List<ShardDescriptor> built, List<ShardDescriptor> old) {
@@ -85,6 +112,7 @@ public final class ShardPlanner {
                 .setKeys(Messages.of(keys))
                 .setBuilding(true)
                 .setPinned(pinned)
+                .setUnsampledCells(unsampled.bits())
                 .build());
     }
 

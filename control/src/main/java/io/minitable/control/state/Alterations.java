@@ -121,7 +121,7 @@ final class Alterations {
                 List<String> readers = store.catalog().views().readersOf(table.name(), position);
                 if (!cascading.contains(position)) {
                     Views.requireUnread("column " + old.getName() + " of table " + table.name(), readers);
-                    requireUnsampled(table, position);
+                    requireNoSampleBy(table, position);
                 }
                 lostViews.addAll(readers);
             }
@@ -143,11 +143,20 @@ final class Alterations {
         if (schema.getColumnsCount() > before.getColumnsCount() && !store.replaysOldCommand()) {
             altered.putColumnsAddedVersion(before.getColumnsCount(), store.nextVersion());
         }
+        table.samples().forEach(sample -> SampleBands.requireHashedColumnsSampled(sample, after));
         views.dropWithReaders(lostViews);
-        put(SampleBands.fitted(altered.setSchema(schema).build()).toBuilder());
+        TableDescriptor fitted = SampleBands.fitted(altered.setSchema(schema).build());
+        if (after.unsampledCells().equals(table.schema().unsampledCells())) {
+            put(fitted.toBuilder());
+        } else if (fitted.getBandsCount() == 0) {
+            put(SampleBands.withNewShards(fitted, store::nextId).toBuilder());
+        } else {
+            // The shards' manager replaces them while they serve.
+            put(fitted.toBuilder().setUnsampledChangedMicros(nowMicros));
+        }
     }
 
-    private static void requireUnsampled(Catalog.Table table, int position) {
+    private static void requireNoSampleBy(Catalog.Table table, int position) {
         for (Sample sample : table.samples()) {
             if (sample.by().columns().contains(position)) {
                 throw SqlState.DEPENDENT_OBJECTS_EXIST.error(

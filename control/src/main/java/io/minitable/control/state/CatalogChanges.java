@@ -1,6 +1,7 @@
 package io.minitable.control.state;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
@@ -143,12 +144,14 @@ final class CatalogChanges {
                 .setName(request.getName())
                 .setRestoringAs(request.getRestoringAs())
                 .setSchema(request.getSchema());
+        CellSet unsampled = Messages.schema(request.getSchema()).unsampledCells();
         List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
         Set<ByteString> pinned = Set.copyOf(request.getPinnedShardKeysList());
         for (int shard = 0; shard < shardRanges.size(); shard++) {
             table.addShardsBuilder()
                     .setId(ids.getAsLong())
                     .setKeys(shardRanges.get(shard))
+                    .setUnsampledCells(unsampled.bits())
                     .setPinned(shard > 0
                             && (!isRestore(request)
                                     || pinned.contains(shardRanges.get(shard).getStart())))
@@ -199,6 +202,8 @@ final class CatalogChanges {
 
     private void createSample(SampleOfTable sample) {
         Sample named = SampleBands.named(sample, store.catalog());
+        SampleBands.requireHashedColumnsSampled(
+                named, store.catalog().requireTable(sample.getTable()).schema());
         if (!named.by().isRows()) {
             store.requireRoomFor(Messages.of(named.by()));
         }

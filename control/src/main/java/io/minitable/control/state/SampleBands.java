@@ -1,5 +1,7 @@
 package io.minitable.control.state;
 
+import io.minitable.core.CellSet;
+import io.minitable.core.Column;
 import io.minitable.core.HashBand;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
@@ -31,6 +33,19 @@ final class SampleBands {
     static Sample named(SampleOfTable request, Catalog catalog) {
         TableSchema schema = catalog.requireTable(request.getTable()).schema();
         return new Sample(Sampling.of(schema, request.getByList()), Rate.parse(request.getRate()));
+    }
+
+    /** Estimates group a sample's rows by their sites. */
+    static void requireHashedColumnsSampled(Sample sample, TableSchema schema) {
+        for (int position : sample.by().columns()) {
+            Column column = schema.columns().get(position);
+            if (column.unsampled() && !column.dropped()) {
+                throw SqlState.INVALID_PARAMETER_VALUE.error(
+                        "column \"%s\" cannot be unsampled in a table that has a sample of %s"
+                                .formatted(column.name(), sample.describe(schema)),
+                        "A sample by a column needs that column.");
+            }
+        }
     }
 
     static TableDescriptor with(TableDescriptor table, Sample sample, LongSupplier ids) {
@@ -113,9 +128,10 @@ final class SampleBands {
     /** Empty shards with new ids, and the same boundaries and servers. */
     static TableDescriptor withNewShards(TableDescriptor old, LongSupplier ids) {
         TableDescriptor.Builder table = old.toBuilder().clearShards();
+        CellSet unsampled = Messages.schema(old.getSchema()).unsampledCells();
         for (ShardDescriptor shard : old.getShardsList()) {
             if (!shard.getBuilding()) {
-                table.addShards(shard.toBuilder().setId(ids.getAsLong()));
+                table.addShards(shard.toBuilder().setId(ids.getAsLong()).setUnsampledCells(unsampled.bits()));
             }
         }
         return table.build();

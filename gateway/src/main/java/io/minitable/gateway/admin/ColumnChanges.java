@@ -75,8 +75,9 @@ final class ColumnChanges {
                 drop.ifExists() && !schema.hasColumn(drop.column())
                         ? skip(schema, drop.column(), "does not exist")
                         : drop(schema, drop);
-            case Statement.SetOptions set -> ExpiryOptions.set(schema, set.options());
-            case Statement.ResetOptions reset -> ExpiryOptions.reset(schema, reset.names());
+            case Statement.SetOptions set ->
+                TableOptions.set(schema, set.options(), context.namespace().clusterVersion());
+            case Statement.ResetOptions reset -> TableOptions.reset(schema, reset.names());
             case Statement.RenameColumn rename -> {
                 if (schema.hasColumn(rename.column()) && schema.hasColumn(rename.newName())) {
                     throw SqlState.DUPLICATE_COLUMN.error("column \"" + rename.newName() + "\" already exists");

@@ -127,9 +127,10 @@ public final class Definitions {
         if (create.options().stream().anyMatch(Definitions::isSplits)) {
             context.session().require(Privilege.ADMIN, "a table with splits");
         }
-        TableSchema schema = ExpiryOptions.set(
+        TableSchema schema = TableOptions.set(
                 schemaOf(create),
-                create.options().stream().filter(option -> !isSplits(option)).toList());
+                create.options().stream().filter(option -> !isSplits(option)).toList(),
+                context.namespace().clusterVersion());
         Map<String, List<Key>> splits = new HashMap<>();
         create.options().stream()
                 .filter(Definitions::isSplits)

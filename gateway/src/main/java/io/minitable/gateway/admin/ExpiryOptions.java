@@ -3,28 +3,25 @@ package io.minitable.gateway.admin;
 import io.minitable.core.Expiry;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.syntax.Statement;
 import io.minitable.types.value.Interval;
 import io.minitable.types.value.PgType;
 import io.minitable.types.value.TextValues;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** The table options that make up an {@link Expiry}. */
-public final class ExpiryOptions {
+final class ExpiryOptions {
     private static final String COLUMN = "ttl_column";
     private static final String TTL = "ttl";
     private static final String EVERY = "ttl_every";
-    private static final List<String> NAMES = List.of(COLUMN, TTL, EVERY);
+    static final List<String> NAMES = List.of(COLUMN, TTL, EVERY);
 
     private static final int DAYS_A_MONTH = 30;
     private static final Pattern BARE_NUMBER = Pattern.compile("[\\s+0.]*[1-9][\\s\\d.]*");
@@ -32,7 +29,7 @@ public final class ExpiryOptions {
     private ExpiryOptions() {}
 
     /** The table's options by name, as {@code WITH} would take them. */
-    public static Map<String, String> of(TableSchema schema) {
+    static Map<String, String> of(TableSchema schema) {
         Map<String, String> options = new LinkedHashMap<>();
         schema.expiry().ifPresent(expiry -> {
             options.put(COLUMN, schema.columns().get(expiry.column()).name());
@@ -43,33 +40,17 @@ public final class ExpiryOptions {
     }
 
     /** Options that are not given keep their values. */
-    static TableSchema set(TableSchema schema, List<Statement.TableOption> given) {
+    static TableSchema set(TableSchema schema, Map<String, String> given) {
         Map<String, String> options = of(schema);
-        Set<String> seen = new HashSet<>();
-        for (Statement.TableOption option : given) {
-            if (!seen.add(known(option.name()))) {
-                throw SqlState.INVALID_PARAMETER_VALUE.error(
-                        "parameter \"" + option.name() + "\" specified more than once");
-            }
-            options.put(option.name(), option.value());
-        }
+        options.putAll(given);
         return with(schema, options);
     }
 
     /** Without its column or its ttl, nothing is left of the rule. */
     static TableSchema reset(TableSchema schema, List<String> names) {
         Map<String, String> options = of(schema);
-        names.forEach(name -> options.remove(known(name)));
+        names.forEach(options::remove);
         return with(schema, options.containsKey(COLUMN) && options.containsKey(TTL) ? options : Map.of());
-    }
-
-    private static String known(String name) {
-        if (!NAMES.contains(name)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "unrecognized parameter \"" + name + "\"",
-                    "A table takes ttl_column, ttl and ttl_every, and when it is created also tablet_splits and shard_splits.");
-        }
-        return name;
     }
 
     private static TableSchema with(TableSchema schema, Map<String, String> options) {

@@ -7,7 +7,7 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.admin.ExpiryOptions;
+import io.minitable.gateway.admin.TableOptions;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.TableOids;
@@ -140,7 +140,7 @@ record Listed(
                         : table.schema().keyColumns().stream()
                                 .map(visible::indexOf)
                                 .toList(),
-                ExpiryOptions.of(table.schema()).entrySet().stream()
+                TableOptions.of(table.schema()).entrySet().stream()
                         .map(option -> option.getKey() + "=" + option.getValue())
                         .toList(),
                 null,

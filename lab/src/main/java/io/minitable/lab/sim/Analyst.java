@@ -128,7 +128,8 @@ final class Analyst {
                     Messages.range(shard.getKeys()),
                     sample,
                     at,
-                    table.schema().columns().size());
+                    table.schema().columns().size(),
+                    Messages.unsampledCells(shard));
             for (NodeRef replica : shard.getReplicasList()) {
                 answers.add(read(cluster.node(replica.getName()), read)
                         .thenApply(answered -> answered || shard.getBuilding()));
@@ -169,7 +170,14 @@ final class Analyst {
                 });
             }
             history.add(new SampleRead(
-                    node, read.tableId(), read.keys(), read.sample(), read.watermark(), history.nowNanos(), rows));
+                    node,
+                    read.tableId(),
+                    read.keys(),
+                    read.sample(),
+                    read.watermark(),
+                    history.nowNanos(),
+                    rows,
+                    !read.unsampledCells().isEmpty()));
             return true;
         }
     }

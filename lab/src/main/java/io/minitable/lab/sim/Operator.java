@@ -1,8 +1,10 @@
 package io.minitable.lab.sim;
 
 import io.minitable.control.ControlClient;
+import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
@@ -81,6 +83,22 @@ final class Operator {
             case 17, 18 -> givenUp.give();
             default -> changeScratchTable(rate);
         };
+    }
+
+    /** Leaves the table's values out of its samples, or has them sampled again. */
+    String toggleUnsampled() {
+        return cluster.operator()
+                .agent()
+                .catalog()
+                .table(TABLE)
+                .map(table -> {
+                    Column value = table.schema().columns().get(1);
+                    TableSchema after = table.schema().withColumn(1, value.withUnsampled(!value.unsampled()));
+                    return give(
+                            value.unsampled() ? "sample the values again" : "leave the values out of samples",
+                            control.alterTable(table, after, List.of()));
+                })
+                .orElse("look for the table");
     }
 
     CompletableFuture<?> split(String table, Key key) {

@@ -36,6 +36,7 @@ public final class Simulation {
     private final Operator operator;
     private final CommitInstants instants;
     private final boolean hasCommits;
+    private final boolean hasUnsampled;
     private final Duration loadInterval;
 
     private Faults faults;
@@ -51,6 +52,7 @@ public final class Simulation {
 
     private Simulation(long seed, boolean hasCommits, Consumer<String> trace) {
         this.hasCommits = hasCommits;
+        this.hasUnsampled = hasUnsampled(seed);
         this.world = new World(seed);
         this.random = world.random();
         this.trace = trace;
@@ -102,6 +104,11 @@ public final class Simulation {
     /** In one seed of three, the table also has samples by site. */
     static boolean hasSites(long seed) {
         return Math.floorMod(seed, 3) == 2;
+    }
+
+    /** In one seed of five, the table's column of values goes out of its samples and back in. */
+    static boolean hasUnsampled(long seed) {
+        return Math.floorMod(seed, 5) == 4;
     }
 
     /** One seed in eight has three zones, and loses them. One in four of those has disasters too. */
@@ -231,6 +238,9 @@ public final class Simulation {
 
     void steps(int count) {
         for (int step = 0; step < count; step++) {
+            if (hasUnsampled && random.nextInt(6) == 0) {
+                take(operator.toggleUnsampled());
+            }
             int choice = random.nextInt(hasCommits ? 13 : 10);
             if (choice >= 10) {
                 take(choice == 10 ? workload.changeReserves() : instants.strike(faults));

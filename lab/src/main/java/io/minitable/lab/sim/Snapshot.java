@@ -161,7 +161,8 @@ final class Snapshot {
                 whole,
                 timestamp,
                 history.nowNanos(),
-                rows));
+                rows,
+                false));
         Workload.keys()
                 .filter(keys::contains)
                 .forEach(key -> history.key(tablet.getTableId(), key)

@@ -1,6 +1,6 @@
 package io.minitable.lab.sim;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
@@ -409,7 +409,7 @@ public final class Workload {
     }
 
     static Version version(Key key, ByteString value, long timestamp) {
-        return new Version((Long) requireNonNull(SCHEMA.decode(key, value).get(1)), timestamp);
+        return new Version((Long) requireNonNullElse(SCHEMA.decode(key, value).get(1), Version.LEFT_OUT), timestamp);
     }
 
     /** Faults cause all sorts of errors, but never an internal one. */

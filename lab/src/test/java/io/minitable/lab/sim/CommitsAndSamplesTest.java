@@ -9,6 +9,7 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.TableWrite;
 import io.minitable.client.Write;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
@@ -180,7 +181,7 @@ class CommitsAndSamplesTest {
                 .count();
         List<Long> answers = new ArrayList<>();
         for (SimulatedNode node : cluster.nodes(NodeRole.SAMPLE)) {
-            var read = new ReadGate.Read(table.id(), KeyRange.ALL, sample, at, 2);
+            var read = new ReadGate.Read(table.id(), KeyRange.ALL, sample, at, 2, CellSet.NONE);
             world.await(node.process()
                     .submit(() -> node.sampleServer().gate().pin(read, Duration.ZERO))
                     .handle((pin, _) -> {

@@ -7,6 +7,7 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;
@@ -587,7 +588,8 @@ class SweepsTest {
                     range,
                     Sample.ofRows(RATE),
                     view.at(),
-                    SCHEMA.columns().size());
+                    SCHEMA.columns().size(),
+                    CellSet.NONE);
             for (NodeRef replica : replicas) {
                 SimulatedNode node = cluster.node(replica.getName());
                 List<Key> sampled = new ArrayList<>();

@@ -10,13 +10,16 @@ import io.micrometer.core.instrument.Timer;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Unsettled;
+import io.minitable.planner.Read;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.SourceChanged;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.TailFetcher;
+import io.minitable.query.fetch.UnsampledColumns;
 import io.minitable.rpc.Histogram;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
@@ -191,7 +194,22 @@ final class QueryRun implements AutoCloseable {
                 }));
     }
 
+    /** The reads would refuse it too, but only after the tablets had scanned the column for its outliers. */
+    private void refuseUnsampledColumns() {
+        Catalog catalog = services.cluster().catalog();
+        boolean mayLackColumns = query.origins().rates().keySet().stream()
+                .anyMatch(table -> !table.schema().unsampledCells().isEmpty());
+        if (mayLackColumns) {
+            for (Read read : query.plan(0L).reads()) {
+                if (read instanceof Read.Partial partial) {
+                    UnsampledColumns.requireUnread(partial, catalog);
+                }
+            }
+        }
+    }
+
     private Samples awaitSamples() {
+        refuseUnsampledColumns();
         var choice = new WatermarkChoice(services.watermarks(), query.origins().rates(), context);
         TailFetcher.Scans tails = choice.readingAheadOf(() -> services.tails()
                 .awaitScans(

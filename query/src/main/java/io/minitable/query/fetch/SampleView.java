@@ -36,7 +36,7 @@ public record SampleView(
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}
 
-    /** Fails with 42703 if the rows may have lost a column of the read. The reading's catalog is no older than its watermark. */
+    /** Fails with 42703 if the rows may have lost a column of the read, and with 0A000 if they leave one out. The reading's catalog is no older than its watermark. */
     List<Part> partsOf(Read.Partial read) {
         reading.catalog()
                 .table(read.table().id())
@@ -44,6 +44,7 @@ public record SampleView(
                 .filter(present -> !present.equals(read.table().schema()))
                 .ifPresent(present ->
                         read.table().schema().requireUndropped(read.fragment().positionsRead()::get, present));
+        UnsampledColumns.requireUnread(read, reading.catalog());
         return parts(reading.catalog(), read.table().id(), read.ranges().getFirst());
     }
 

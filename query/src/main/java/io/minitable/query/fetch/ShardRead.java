@@ -258,6 +258,7 @@ final class ShardRead {
                 .setKeys(Messages.of(part.keys()))
                 .setWatermark(view.watermark())
                 .setColumnCount(read.table().schema().columns().size())
+                .setUnsampledCells(part.shard().getUnsampledCells())
                 .setQuery(request.query)
                 .setSubscription(subscription)
                 .setUser(view.requester().user())

@@ -1,5 +1,6 @@
 package io.minitable.rpc.cluster;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
@@ -9,6 +10,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.ViewDescriptor;
@@ -43,6 +45,25 @@ public final class Catalog {
 
         public String name() {
             return descriptor.getName();
+        }
+
+        /** The cells that the samples lack now: those of the unsampled columns, and of any that a serving shard has yet to get back. */
+        public CellSet cellsNotInSamples() {
+            CellSet cells = schema.unsampledCells();
+            for (ShardDescriptor shard : descriptor.getShardsList()) {
+                if (!shard.getBuilding() && !shard.getUnsampledCells().isEmpty()) {
+                    cells = cells.union(Messages.unsampledCells(shard));
+                }
+            }
+            return cells;
+        }
+
+        /** The cells that no shard wants, not even one that is being built or replaced. */
+        public CellSet cellsInNoShard() {
+            return descriptor.getShardsList().stream()
+                    .map(Messages::unsampledCells)
+                    .distinct()
+                    .reduce(schema.unsampledCells(), CellSet::intersection);
         }
 
         /** All its samples, ready or not: those of rows, and then those of each other sampling, smallest first. */

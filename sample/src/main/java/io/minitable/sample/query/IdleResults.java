@@ -51,7 +51,8 @@ final class IdleResults {
     }
 
     private static ReadGate.Read at(long watermark, ReadGate.Read read) {
-        return new ReadGate.Read(read.tableId(), read.keys(), read.sample(), watermark, read.columnCount());
+        return new ReadGate.Read(
+                read.tableId(), read.keys(), read.sample(), watermark, read.columnCount(), read.unsampledCells());
     }
 
     /** The function gives a table's latest watermark. */

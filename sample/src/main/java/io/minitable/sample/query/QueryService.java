@@ -3,6 +3,7 @@ package io.minitable.sample.query;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.minitable.core.CellSet;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.protocol.Baseline;
@@ -141,7 +142,8 @@ public final class QueryService implements AutoCloseable {
                 Math.max(
                         request.getWatermark(),
                         request.getSubscription().getBaseline().getWatermark()),
-                request.getColumnCount());
+                request.getColumnCount(),
+                new CellSet(request.getUnsampledCells()));
         idleResults.note(read);
         return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))
                 .thenApply(pin -> new ShardQuery(

@@ -44,7 +44,9 @@ final class Admission implements ReadGate {
     public CompletableFuture<PinnedRead> pin(Read read, Duration patience) {
         Predicate<ShardReplica> ofTable = replica -> {
             ShardReplica.Assignment assignment = replica.assignment();
-            return assignment != null && assignment.table().id() == read.tableId();
+            return assignment != null
+                    && assignment.table().id() == read.tableId()
+                    && assignment.unsampledCells().equals(read.unsampledCells());
         };
         return pin(
                 new Demand(ofTable, read.keys(), read.sample().hashes(), read.watermark(), read.columnCount()),

@@ -1,7 +1,6 @@
 package io.minitable.sample.replica;
 
 import com.google.protobuf.ByteString;
-import io.minitable.core.KeyRange;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.ExportRequest;
 import io.minitable.protocol.NodeRef;
@@ -54,7 +53,7 @@ final class Imports {
 
     /** A copy for a replica that has no rows, unless the source has to fill it. */
     Optional<ReplicaCopy> plan(long shardId, Assignment assignment, ShardHistory history) {
-        List<Donor> donors = donors(shardId, assignment.table().descriptor(), assignment.keys());
+        List<Donor> donors = donors(shardId, assignment);
         if (donors.isEmpty() || !restingShardIds.add(shardId)) {
             return Optional.empty();
         }
@@ -63,14 +62,15 @@ final class Imports {
         return Optional.of(copy);
     }
 
-    /** The shard's other replicas, and those of any shard that it is to replace. */
-    private List<Donor> donors(long shardId, TableDescriptor table, KeyRange keys) {
+    /** The shard's other replicas, and those of any shard that it is to replace and that has the same columns. */
+    private List<Donor> donors(long shardId, Assignment assignment) {
+        TableDescriptor table = assignment.table().descriptor();
         List<Donor> donors = new ArrayList<>();
         if (table.getBandsList().stream().noneMatch(BandDescriptor::getReady)) {
             return donors;
         }
         for (ShardDescriptor shard : table.getShardsList()) {
-            keys.intersection(Messages.range(shard.getKeys())).ifPresent(shared -> {
+            assignment.keys().intersection(Messages.range(shard.getKeys())).ifPresent(shared -> {
                 ExportRequest request = ExportRequest.newBuilder()
                         .setShardId(shard.getId())
                         .setKeys(Messages.of(shared))
@@ -78,7 +78,8 @@ final class Imports {
                 for (NodeRef node : shard.getReplicasList()) {
                     if (shard.getId() == shardId
                             ? node.getId() != environment.self().getId()
-                            : !shard.getBuilding()) {
+                            : !shard.getBuilding()
+                                    && Messages.unsampledCells(shard).equals(assignment.unsampledCells())) {
                         donors.add(new Donor(node, request));
                     }
                 }

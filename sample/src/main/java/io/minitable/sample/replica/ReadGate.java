@@ -1,5 +1,6 @@
 package io.minitable.sample.replica;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Sample;
 import java.time.Duration;
@@ -12,8 +13,9 @@ public interface ReadGate {
      *
      * @param keys within one shard
      * @param columnCount how many columns the table had when the query was planned
+     * @param unsampledCells those that the shard leaves out. While it is replaced by one with others, a server may have both.
      */
-    record Read(long tableId, KeyRange keys, Sample sample, long watermark, int columnCount) {}
+    record Read(long tableId, KeyRange keys, Sample sample, long watermark, int columnCount, CellSet unsampledCells) {}
 
     /**
      * Admits a read as soon as every floor is at or below its watermark and every frontier at or above.

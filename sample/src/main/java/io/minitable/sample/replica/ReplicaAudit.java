@@ -1,5 +1,6 @@
 package io.minitable.sample.replica;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -49,6 +50,7 @@ final class ReplicaAudit {
     private final ShardReplica replica;
     private final OpenReplica open;
     private final long tableId;
+    private final CellSet unsampledCells;
     private final AuditRequest request;
     private final Throttle throttle;
     private final SamplingHash samplingHash;
@@ -73,6 +75,7 @@ final class ReplicaAudit {
         this.replica = replica;
         this.open = opened;
         this.tableId = assignment.table().id();
+        this.unsampledCells = assignment.unsampledCells();
         this.request = request;
         this.throttle = throttle;
         Sampling by = Messages.sampling(request.getBy());
@@ -137,6 +140,7 @@ final class ReplicaAudit {
                 .setTableId(tableId)
                 .setKeys(Messages.of(rest))
                 .setHashes(Messages.of(band.hashes()))
+                .setUnsampledCells(unsampledCells.bits())
                 .setTimestamp(stillReadable ? request.getWatermark() : Long.MAX_VALUE)
                 .build();
         return tools.controllers

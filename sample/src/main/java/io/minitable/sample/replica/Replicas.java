@@ -6,7 +6,6 @@ import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sample.replica.ShardReplica.Assignment;
@@ -165,8 +164,7 @@ final class Replicas {
             for (ShardDescriptor shard : table.descriptor().getShardsList()) {
                 if (table.descriptor().getBandsCount() > 0
                         && shard.getReplicasList().stream().anyMatch(node -> node.getId() == self)) {
-                    assignments.put(
-                            shard.getId(), new Assignment(table, Messages.range(shard.getKeys()), from.version()));
+                    assignments.put(shard.getId(), Assignment.of(table, shard, from.version()));
                 }
             }
         }

@@ -1,14 +1,17 @@
 package io.minitable.sample.replica;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.Lineage;
+import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.Optional;
@@ -50,8 +53,21 @@ final class ShardReplica {
     private long auditMismatches;
     private long wrongUntil;
 
-    /** What the catalog wants this replica to hold. */
-    record Assignment(Catalog.Table table, KeyRange keys, long catalogVersion) {}
+    /**
+     * What the catalog wants this replica to hold.
+     *
+     * @param table with the columns as this shard stores them
+     */
+    record Assignment(Catalog.Table table, KeyRange keys, CellSet unsampledCells, long catalogVersion) {
+        static Assignment of(Catalog.Table table, ShardDescriptor shard, long catalogVersion) {
+            CellSet unsampled = Messages.unsampledCells(shard);
+            return new Assignment(
+                    new Catalog.Table(table.descriptor(), table.schema().leavingOut(unsampled)),
+                    Messages.range(shard.getKeys()),
+                    unsampled,
+                    catalogVersion);
+        }
+    }
 
     ShardReplica(
             long shardId,

@@ -2,6 +2,7 @@ package io.minitable.sample.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -171,7 +172,8 @@ final class TestReplica implements AutoCloseable {
                 keys,
                 new Sample(source.by, rate),
                 at,
-                source.schema().columns().size());
+                source.schema().columns().size(),
+                CellSet.NONE);
     }
 
     List<Object[]> answer(PartialQuery query, KeyRange keys, Rate rate, long at) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
@@ -423,7 +424,9 @@ class SampleServerTest {
 
     private CompletableFuture<PinnedRead> pin(long at) {
         return server.gate()
-                .pin(new ReadGate.Read(TABLE, KeyRange.ALL, Sample.ofRows(Rate.WHOLE), seconds(at), 2), SECOND);
+                .pin(
+                        new ReadGate.Read(TABLE, KeyRange.ALL, Sample.ofRows(Rate.WHOLE), seconds(at), 2, CellSet.NONE),
+                        SECOND);
     }
 
     private List<StoredRow> read(long at) {

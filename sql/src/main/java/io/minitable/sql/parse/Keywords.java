@@ -34,6 +34,12 @@ public final class Keywords {
                 .toList();
     }
 
+    /** The name as {@code quote_ident} writes it. */
+    public static String quotedIfNeeded(String name) {
+        boolean isPlain = name.matches("[a-z_][a-z0-9_]*") && !isReserved(name) && !COLUMN_NAMES_ONLY.contains(name);
+        return isPlain ? name : '"' + name.replace("\"", "\"\"") + '"';
+    }
+
     static Set<String> words(String text) {
         return Set.of(text.split("\\s+"));
     }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.api;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -15,4 +16,17 @@ public record Change(
         long hash,
         long timestamp,
         @Nullable StoredRow before,
-        @Nullable StoredRow after) {}
+        @Nullable StoredRow after) {
+
+    /** The change with NULL in these cells of both versions. */
+    public Change without(CellSet cells) {
+        return cells.isEmpty()
+                ? this
+                : new Change(
+                        key,
+                        hash,
+                        timestamp,
+                        before == null ? null : before.without(cells),
+                        after == null ? null : after.without(cells));
+    }
+}

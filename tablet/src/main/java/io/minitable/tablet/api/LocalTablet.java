@@ -1,5 +1,6 @@
 package io.minitable.tablet.api;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ClockEra;
@@ -66,6 +67,12 @@ public interface LocalTablet {
      * <p>Leaders capture the bands that the catalog lists for the table, by themselves.
      */
     OptionalLong completeFrom(HashBand band);
+
+    /**
+     * The same, for a reader that needs every cell but these. The change log leaves out the cells that no shard wants, so it is of no use
+     * to a shard that wants one back until it has that cell again.
+     */
+    OptionalLong completeFrom(HashBand band, CellSet unneeded);
 
     /** Changes after this timestamp are in memory; older ones are better read from a view. */
     long tailFrom();

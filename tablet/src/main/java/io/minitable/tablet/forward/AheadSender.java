@@ -50,6 +50,7 @@ final class AheadSender {
                         feed.transfer(commit.id(), source, context.environment().random());
                 transfer.due()
                         .ifPresent(keys -> send(
+                                feed,
                                 transfer,
                                 source.tablet()
                                         .comingChanges(
@@ -61,11 +62,11 @@ final class AheadSender {
         }
     }
 
-    private void send(AheadTransfer transfer, ComingChanges changes) {
+    private void send(Feed feed, AheadTransfer transfer, ComingChanges changes) {
         chunksInFlight++;
         AheadChunk.Builder draft = transfer.beginChunk();
         context.reader()
-                .call(() -> encode(draft, changes.read()))
+                .call(() -> encode(feed, draft, changes.read()))
                 .thenCompose(chunk -> {
                     traffic.sent(chunk.getSerializedSize());
                     return context.environment().rpc().call(peer.address(), ForwardMethods.SEND_AHEAD, chunk, TIMEOUT);
@@ -82,11 +83,11 @@ final class AheadSender {
                 }));
     }
 
-    private static AheadChunk encode(AheadChunk.Builder draft, List<Change> changes) {
+    private static AheadChunk encode(Feed feed, AheadChunk.Builder draft, List<Change> changes) {
         for (Change change : changes) {
             // Erasing a row that was not there changes no sample.
             if (change.before() != null || change.after() != null) {
-                draft.addChanges(DeliveryDraft.encode(change));
+                draft.addChanges(DeliveryDraft.encode(feed, change));
             }
         }
         return draft.build();

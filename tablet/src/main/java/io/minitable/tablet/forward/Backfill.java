@@ -2,7 +2,9 @@ package io.minitable.tablet.forward;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import io.minitable.core.CellSet;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -69,8 +71,9 @@ final class Backfill {
     private final Patience calls;
 
     /** The feeds that lacked rows at the last tick. */
-    private final NavigableMap<Scan, List<Target>> wanted =
-            new TreeMap<>(Comparator.comparingLong(Scan::bandId).thenComparingLong(Scan::tabletId));
+    private final NavigableMap<Scan, List<Target>> wanted = new TreeMap<>(Comparator.comparingLong(Scan::bandId)
+            .thenComparingLong(Scan::tabletId)
+            .thenComparing(scan -> scan.unsampled.bits(), ByteString.unsignedLexicographicalComparator()));
 
     private final Set<Scan> running = new HashSet<>();
 
@@ -80,7 +83,7 @@ final class Backfill {
     private final Multiset<Peer> busyPeers = HashMultiset.create();
     private long lastBandId;
 
-    private record Scan(long bandId, long tabletId) {}
+    private record Scan(long bandId, long tabletId, CellSet unsampled) {}
 
     private record Target(Peer peer, Feed feed) {}
 
@@ -110,7 +113,8 @@ final class Backfill {
                 // Thousands of feeds may wait, and looking up each one's tablet would be most of a tick.
                 if (feed.lacksAll() || firstNeed(target).isPresent()) {
                     wanted.computeIfAbsent(
-                                    new Scan(feed.id().bandId(), feed.id().tabletId()), _ -> new ArrayList<>())
+                                    new Scan(feed.id().bandId(), feed.id().tabletId(), feed.unsampledCells()),
+                                    _ -> new ArrayList<>())
                             .add(target);
                 }
             }
@@ -121,7 +125,8 @@ final class Backfill {
     private Optional<Need> firstNeed(Target target) {
         return target.feed
                 .source(context.tablets())
-                .filter(source -> SettledRows.areAvailable(source.tablet(), target.feed.hashes()))
+                .filter(source ->
+                        SettledRows.areAvailable(source.tablet(), target.feed.hashes(), target.feed.unsampledCells()))
                 .flatMap(source -> target.feed.needingSnapshot(source).stream()
                         .findFirst()
                         .map(keys -> new Need(target, source, keys)));
@@ -144,7 +149,7 @@ final class Backfill {
 
     /** Bands take turns in the order of their ids, so that a small sample does not wait for a large one. */
     private @Nullable Scan nextInTurn() {
-        var last = new Scan(lastBandId, Long.MAX_VALUE);
+        var last = new Scan(lastBandId, Long.MAX_VALUE, CellSet.NONE);
         for (var scans : List.of(wanted.tailMap(last, false), wanted.headMap(last, true))) {
             for (Scan scan : scans.keySet()) {
                 if (!running.contains(scan)) {
@@ -201,7 +206,7 @@ final class Backfill {
     }
 
     private Reading read(Feed feed, Feed.Source source, KeyRange keys) {
-        SettledRows rows = SettledRows.of(source.tablet(), feed.hashes());
+        SettledRows rows = SettledRows.of(source.tablet(), feed.hashes(), feed.unsampledCells());
         int maxBytes = chunkSize.bytes();
         return new Reading(
                 keys, rows.lineage(), reader.call(() -> rows.read(keys, Long.MAX_VALUE, maxBytes, MAX_WOUND_BYTES)));
@@ -209,8 +214,8 @@ final class Backfill {
 
     private Optional<Reading> readAhead(Feed feed, KeyRange keys) {
         return feed.source(context.tablets())
-                .filter(source ->
-                        source.keys().encloses(keys) && SettledRows.areAvailable(source.tablet(), feed.hashes()))
+                .filter(source -> source.keys().encloses(keys)
+                        && SettledRows.areAvailable(source.tablet(), feed.hashes(), feed.unsampledCells()))
                 .map(source -> read(feed, source, keys));
     }
 

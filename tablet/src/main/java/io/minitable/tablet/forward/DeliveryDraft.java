@@ -61,18 +61,19 @@ final class DeliveryDraft {
 
     static BandChanges.Builder encode(Feed feed, Changes changes) {
         BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
-        changes.changes().forEach(change -> band.addChanges(encode(change)));
+        changes.changes().forEach(change -> band.addChanges(encode(feed, change)));
         return band;
     }
 
-    static RowChange encode(Change change) {
+    static RowChange encode(Feed feed, Change change) {
         RowChange.Builder message =
                 RowChange.newBuilder().setKey(change.key().toByteString()).setTimestamp(change.timestamp());
         if (change.before() != null) {
             message.setBeforeTimestamp(change.before().commitTimestamp());
         }
         if (change.after() != null) {
-            message.setAfter(UnsafeByteOperations.unsafeWrap(change.after().value()));
+            message.setAfter(UnsafeByteOperations.unsafeWrap(
+                    change.after().without(feed.unsampledCells()).value()));
         }
         return message.build();
     }

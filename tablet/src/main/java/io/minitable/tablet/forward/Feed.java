@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -32,6 +33,7 @@ final class Feed {
 
     private final Id id;
     private final HashBand hashes;
+    private final CellSet unsampledCells;
     private final KeyRange firstKeys;
     private final KeyRangeMap<Long> frontiers = new KeyRangeMap<>();
     /** Bulk messages acknowledged since the live one was sent, of which its answer may know nothing. */
@@ -61,7 +63,8 @@ final class Feed {
     /** Frontiers of these keys that were at {@code from} or later have reached {@code to}. */
     record Advance(KeyRange keys, long from, long to) {}
 
-    Feed(Id id, HashBand hashes, KeyRange keys) {
+    Feed(Id id, HashBand hashes, CellSet unsampledCells, KeyRange keys) {
+        this.unsampledCells = unsampledCells;
         this.id = id;
         this.hashes = hashes;
         this.firstKeys = keys;
@@ -79,13 +82,18 @@ final class Feed {
         return hashes;
     }
 
-    /** Empty if the tablet has left, or has split away from the shard, or does not capture the band yet. */
+    /** Those that its shard leaves out. They are NULL in all that it is sent. */
+    CellSet unsampledCells() {
+        return unsampledCells;
+    }
+
+    /** Empty if the tablet has left, or has split away from the shard, or does not capture the band or a cell yet. */
     Optional<Source> source(LocalTablets tablets) {
         LocalTablet tablet = tablets.find(id.tableId, firstKeys.start());
         if (tablet == null || tablet.id() != id.tabletId || !tablet.isConfirmed()) {
             return Optional.empty();
         }
-        long storedFrom = tablet.completeFrom(hashes).orElse(Long.MAX_VALUE);
+        long storedFrom = tablet.completeFrom(hashes, unsampledCells).orElse(Long.MAX_VALUE);
         if (storedFrom > tablet.last()) {
             return Optional.empty();
         }

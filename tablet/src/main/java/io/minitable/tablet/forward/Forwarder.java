@@ -145,7 +145,7 @@ public final class Forwarder {
                 Feed.Id id = new Feed.Id(table.getId(), tablet.id(), shard.getId(), band.getId());
                 links.computeIfAbsent(replica.getId(), _ -> connect(replica))
                         .peer
-                        .plan(replica, id, Messages.band(band.getHashes()), keys);
+                        .plan(replica, id, Messages.band(band.getHashes()), Messages.unsampledCells(shard), keys);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.NodeRef;
@@ -61,10 +62,10 @@ final class Peer {
     }
 
     /** Names a feed for the coming plan. One that exists keeps what it knows, unless its tablet has grown. */
-    void plan(NodeRef current, Feed.Id id, HashBand hashes, KeyRange keys) {
+    void plan(NodeRef current, Feed.Id id, HashBand hashes, CellSet unsampledCells, KeyRange keys) {
         node = current;
         Feed known = feeds.get(id);
-        nextFeeds.put(id, known != null && known.covers(keys) ? known : new Feed(id, hashes, keys));
+        nextFeeds.put(id, known != null && known.covers(keys) ? known : new Feed(id, hashes, unsampledCells, keys));
     }
 
     /** Drops the feeds that were not planned since the last call. */

@@ -1,6 +1,6 @@
 package io.minitable.tablet.forward;
 
-import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param packed a message with nothing but the rows
  * @param rowsRead how many stored rows were read to find them
- * @param passedBytes the size of those among them that are of other sites
+ * @param passedBytes the size of those among them that are of other sites, and of the cells that were left out
  */
 record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long rowsRead, long passedBytes) {
     /** Ends a chunk of a thin band, whose rows are few but far apart. */
@@ -31,18 +31,19 @@ record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long r
     private static final long MAX_PASSED_BYTES = 32 << 20;
 
     /** Reads from the start of the keys until the chunk is full. It blocks. */
-    static RowChunk read(TabletView view, KeyRange keys, HashBand hashes, int maxBytes) {
+    static RowChunk read(TabletView view, KeyRange keys, HashBand hashes, CellSet unsampled, int maxBytes) {
         if (hashes.by().isRows()) {
             try (RowCursor cursor = view.rows(keys, hashes)) {
-                return read(cursor, () -> true, keys, view.at(), maxBytes);
+                return read(cursor, () -> true, unsampled, keys, view.at(), maxBytes);
             }
         }
         try (var scan = new SiteScan(view, keys, hashes)) {
-            return read(scan, scan::isInBand, keys, view.at(), maxBytes);
+            return read(scan, scan::isInBand, unsampled, keys, view.at(), maxBytes);
         }
     }
 
-    private static RowChunk read(RowCursor cursor, BooleanSupplier isInBand, KeyRange keys, long at, int maxBytes) {
+    private static RowChunk read(
+            RowCursor cursor, BooleanSupplier isInBand, CellSet unsampled, KeyRange keys, long at, int maxBytes) {
         var rows = new PackedRows.Packer();
         long bytes = 0;
         long passedBytes = 0;
@@ -50,8 +51,11 @@ record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long r
         for (boolean full = false; row != null && !full; ) {
             long size = (long) row.key().bytes().length + row.value().length + Long.BYTES;
             if (isInBand.getAsBoolean()) {
-                rows.add(message(row));
-                bytes += size;
+                StoredRow kept = row.without(unsampled);
+                int leftOutBytes = row.value().length - kept.value().length;
+                rows.add(kept.toMessage());
+                bytes += size - leftOutBytes;
+                passedBytes += leftOutBytes;
             } else {
                 passedBytes += size;
             }
@@ -62,23 +66,15 @@ record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long r
         return new RowChunk(reached, at, rows.chunk().build(), bytes, cursor.rowsRead(), passedBytes);
     }
 
-    private static io.minitable.protocol.StoredRow message(StoredRow row) {
-        return io.minitable.protocol.StoredRow.newBuilder()
-                .setKey(row.key().toByteString())
-                .setCommitTimestamp(row.commitTimestamp())
-                .setValue(UnsafeByteOperations.unsafeWrap(row.value()))
-                .build();
-    }
-
     /** The chunk as it was before some changes, which end at its timestamp. */
-    RowChunk undo(Changes since) {
+    RowChunk undo(Changes since, CellSet unsampled) {
         SortedMap<Key, io.minitable.protocol.StoredRow> rows = new TreeMap<>();
         new PackedRows(packed).forEach(row -> rows.put(Key.from(row.getKey()), row));
         for (Change change : since.changes().reversed()) {
             if (change.before() == null) {
                 rows.remove(change.key());
             } else {
-                rows.put(change.key(), message(change.before()));
+                rows.put(change.key(), change.before().without(unsampled).toMessage());
             }
         }
         return new RowChunk(keys, since.from(), PackedRows.pack(rows.values()).build(), bytes, rowsRead, passedBytes);

@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
@@ -18,10 +19,12 @@ final class SettledRows {
     private final TabletView view;
     private final Lineage lineage;
     private final HashBand hashes;
+    private final CellSet unsampled;
     private final long completeFrom;
     private final long settled;
 
-    private SettledRows(LocalTablet tablet, HashBand hashes, long completeFrom) {
+    private SettledRows(LocalTablet tablet, HashBand hashes, CellSet unsampled, long completeFrom) {
+        this.unsampled = unsampled;
         this.view = tablet.view();
         this.lineage = tablet.lineage();
         this.hashes = hashes;
@@ -30,16 +33,20 @@ final class SettledRows {
     }
 
     /** Whether the change log reaches back to the settled time. */
-    static boolean areAvailable(LocalTablet tablet, HashBand hashes) {
-        return tablet.completeFrom(hashes).orElse(Long.MAX_VALUE) <= tablet.settled();
+    static boolean areAvailable(LocalTablet tablet, HashBand hashes, CellSet unsampled) {
+        return tablet.completeFrom(hashes, unsampled).orElse(Long.MAX_VALUE) <= tablet.settled();
     }
 
-    /** Fails with 57P03 unless they {@link #areAvailable}. */
-    static SettledRows of(LocalTablet tablet, HashBand hashes) {
-        if (!areAvailable(tablet, hashes)) {
+    /** The rows with NULL in the unsampled cells. Fails with 57P03 unless they {@link #areAvailable}. */
+    static SettledRows of(LocalTablet tablet, HashBand hashes, CellSet unsampled) {
+        if (!areAvailable(tablet, hashes, unsampled)) {
             throw unsettled();
         }
-        return new SettledRows(tablet, hashes, tablet.completeFrom(hashes).orElseThrow());
+        return new SettledRows(
+                tablet,
+                hashes,
+                unsampled,
+                tablet.completeFrom(hashes, unsampled).orElseThrow());
     }
 
     Lineage lineage() {
@@ -52,7 +59,7 @@ final class SettledRows {
      */
     RowChunk read(KeyRange keys, long wantedAt, int maxBytes, int maxChangeBytes) {
         try (view) {
-            RowChunk chunk = RowChunk.read(view, keys, hashes, maxBytes);
+            RowChunk chunk = RowChunk.read(view, keys, hashes, unsampled, maxBytes);
             Optional<RowChunk> wanted = completeFrom <= wantedAt && wantedAt < settled
                     ? woundBack(chunk, wantedAt, maxChangeBytes)
                     : Optional.empty();
@@ -65,7 +72,7 @@ final class SettledRows {
             return Optional.of(chunk);
         }
         Changes since = view.changes(chunk.keys(), hashes, at, maxBytes);
-        return since.reach(chunk.keys(), view.at()) ? Optional.of(chunk.undo(since)) : Optional.empty();
+        return since.reach(chunk.keys(), view.at()) ? Optional.of(chunk.undo(since, unsampled)) : Optional.empty();
     }
 
     private static MinitableException unsettled() {

@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -36,7 +37,7 @@ final class SourceRows {
         }
         KeyRange keys = asked.intersection(tablet.range()).orElseThrow();
         HashBand hashes = Messages.band(request.getHashes());
-        SettledRows rows = SettledRows.of(tablet, hashes);
+        SettledRows rows = SettledRows.of(tablet, hashes, new CellSet(request.getUnsampledCells()));
         running++;
         return context.reader()
                 .call(() -> read(rows, keys, request.getTimestamp()))

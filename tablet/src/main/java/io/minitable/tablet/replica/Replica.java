@@ -1,6 +1,7 @@
 package io.minitable.tablet.replica;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -490,6 +491,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public OptionalLong completeFrom(HashBand band) {
         return tablet.completeFrom(band);
+    }
+
+    @Override
+    public OptionalLong completeFrom(HashBand band, CellSet unneeded) {
+        return tablet.completeFrom(band, unneeded);
     }
 
     @Override

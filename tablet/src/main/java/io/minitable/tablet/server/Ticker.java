@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
@@ -293,7 +294,8 @@ public final class Ticker {
         }
         return catalog.table(tablet.tableId()).flatMap(table -> {
             List<HashBand> wanted = Messages.extents(table.descriptor().getBandsList());
-            if (wanted.equals(tablet.capturedBands())) {
+            CellSet unsampled = table.cellsInNoShard();
+            if (wanted.equals(tablet.capturedBands()) && unsampled.equals(tablet.unsampledCells())) {
                 return Optional.empty();
             }
             if (tablet.parts().areTooLargeToClassify(tablet.capturedBands(), wanted)) {
@@ -301,8 +303,9 @@ public final class Ticker {
                 checkedCatalogVersion = 0;
                 return Optional.empty();
             }
-            TabletCommand.Capture.Builder change =
-                    TabletCommand.Capture.newBuilder().setCatalogVersion(catalog.version());
+            TabletCommand.Capture.Builder change = TabletCommand.Capture.newBuilder()
+                    .setCatalogVersion(catalog.version())
+                    .setUnsampledCells(unsampled.bits());
             for (HashBand band : wanted) {
                 if (band.by().isRows()) {
                     change.setLastHash(band.last());

@@ -136,6 +136,12 @@ public final class Absorption {
         for (HashBand band : new Capture(left).bands()) {
             merged.setLogFrom(Math.max(merged.getLogFrom(), completeFrom(band)));
         }
+        right.getUnsampledUntilMap()
+                .forEach((cell, until) -> merged.putUnsampledUntil(
+                        cell,
+                        Math.max(
+                                left.getUnsampledUntilOrDefault(cell, 0),
+                                Math.min(until, progress.getUnchangedSince()))));
         return merged.build();
     }
 

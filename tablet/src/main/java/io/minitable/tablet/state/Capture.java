@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -11,18 +12,24 @@ import io.minitable.rpc.Messages;
 import io.minitable.sql.sampling.BandFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
  * Which hashes a tablet captures, and since when. Completeness starts anew for a hash whenever its capture does. All
  * samplings share one change log, which has a change once however many of them want it.
+ *
+ * <p>The log has NULL in the cells that no shard wants. For a reader that needs such a cell, it is complete only from when it has that
+ * cell again.
  */
 final class Capture {
-    private static final Capture NONE = new Capture(List.of());
+    private static final Capture NONE = new Capture(List.of(), CellSet.NONE);
+    private static final long STILL_UNSAMPLED = Long.MAX_VALUE;
 
     private final List<Step> steps;
     private final List<HashBand> bands;
     private final List<BandFilter> filters;
+    private final CellSet unsampledCells;
 
     /** The hashes of the band that no earlier step has have been captured without a break after {@code since}. */
     private record Step(HashBand band, long since) {
@@ -38,10 +45,15 @@ final class Capture {
     }
 
     Capture(TabletRecord tablet) {
-        this(tablet.getCaptureList().stream().map(Step::of).toList());
+        this(
+                tablet.getCaptureList().stream().map(Step::of).toList(),
+                CellSet.of(tablet.getUnsampledUntilMap().entrySet().stream()
+                        .filter(cell -> cell.getValue() == STILL_UNSAMPLED)
+                        .mapToInt(Map.Entry::getKey)));
     }
 
-    private Capture(List<Step> steps) {
+    private Capture(List<Step> steps, CellSet unsampledCells) {
+        this.unsampledCells = unsampledCells;
         this.steps = steps;
         this.bands = HashBand.extents(steps.stream().map(Step::band).toList());
         this.filters = bands.stream().map(BandFilter::new).toList();
@@ -51,9 +63,11 @@ final class Capture {
     static Capture of(List<HashSpan> hashes) {
         return hashes.isEmpty()
                 ? NONE
-                : new Capture(hashes.stream()
-                        .map(span -> new Step(Messages.band(span), 0))
-                        .toList());
+                : new Capture(
+                        hashes.stream()
+                                .map(span -> new Step(Messages.band(span), 0))
+                                .toList(),
+                        CellSet.NONE);
     }
 
     boolean encloses(List<HashBand> others) {
@@ -63,6 +77,10 @@ final class Capture {
     /** The captured hashes of each sampling that has any. */
     List<HashBand> bands() {
         return bands;
+    }
+
+    CellSet unsampledCells() {
+        return unsampledCells;
     }
 
     boolean includes(Key key, long keyHash) {
@@ -88,6 +106,10 @@ final class Capture {
         }
         command.getSiteHashesList().forEach(span -> next.addAll(stepsUpTo(Messages.band(span), last)));
         next.forEach(step -> changed.addCapture(step.message()));
+
+        unsampledCells.stream().forEach(cell -> changed.putUnsampledUntil(cell, last));
+        new CellSet(command.getUnsampledCells())
+                .stream().forEach(cell -> changed.putUnsampledUntil(cell, STILL_UNSAMPLED));
         return changed.build();
     }
 
@@ -115,6 +137,16 @@ final class Capture {
             }
         }
         return OptionalLong.empty();
+    }
+
+    /** The change records after this timestamp have every cell, but perhaps for these. */
+    static long wholeFrom(TabletRecord tablet, CellSet unneeded) {
+        return tablet.getUnsampledUntilCount() == 0
+                ? 0
+                : tablet.getUnsampledUntilMap().entrySet().stream()
+                        .filter(cell -> !unneeded.contains(cell.getKey()))
+                        .mapToLong(Map.Entry::getValue)
+                        .reduce(0, Math::max);
     }
 
     /** A collector for changes that the tablet has in full. Asking for others is a bug that would corrupt a sample. */

@@ -91,8 +91,9 @@ final class ChangeWriter {
             Rows.write(batch, tablet.getTableId(), change);
             // Erasing a row that was not there changes no sample.
             if (stored.isCaptured(change.key(), change.hash()) && (change.before() != null || change.after() != null)) {
-                ChangeLog.write(batch, tablet, change);
-                tail.add(change);
+                Change logged = stored.asLogged(change);
+                ChangeLog.write(batch, tablet, logged);
+                tail.add(logged);
             }
         }
         watcher.accept(changes);

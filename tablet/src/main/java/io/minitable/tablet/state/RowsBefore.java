@@ -7,6 +7,7 @@ import io.minitable.core.RowValue;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand.KnownRow;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
@@ -43,6 +44,11 @@ public final class RowsBefore {
 
     boolean isCaptured(Key key, long hash) {
         return capture.includes(key, hash);
+    }
+
+    /** What the change log keeps of a captured change. */
+    Change asLogged(Change change) {
+        return change.without(capture.unsampledCells());
     }
 
     boolean needsValue(Mutation mutation, Key key, long hash) {

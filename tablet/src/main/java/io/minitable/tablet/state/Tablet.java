@@ -2,6 +2,7 @@ package io.minitable.tablet.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -696,6 +697,21 @@ public final class Tablet {
     public OptionalLong completeFrom(HashBand band) {
         OptionalLong from = capture.completeFrom(record, band);
         return parts.isEmpty() || from.orElse(0) < parts.capturedFrom() ? from : OptionalLong.empty();
+    }
+
+    /** As {@link io.minitable.tablet.api.LocalTablet#completeFrom(HashBand, CellSet)}. */
+    public OptionalLong completeFrom(HashBand band, CellSet unneeded) {
+        OptionalLong from = completeFrom(band);
+        long wholeFrom = Capture.wholeFrom(record, unneeded);
+        if (from.isEmpty() || wholeFrom <= from.getAsLong()) {
+            return from;
+        }
+        return wholeFrom <= last() ? OptionalLong.of(wholeFrom) : OptionalLong.empty();
+    }
+
+    /** The cells that the change log now leaves out. */
+    public CellSet unsampledCells() {
+        return capture.unsampledCells();
     }
 
     public long tailFrom() {

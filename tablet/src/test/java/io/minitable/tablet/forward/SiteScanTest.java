@@ -2,6 +2,7 @@ package io.minitable.tablet.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
@@ -98,7 +99,7 @@ class SiteScanTest {
     private List<RowChunk> chunks(KeyRange range, HashBand band, int maxBytes) {
         List<RowChunk> chunks = new ArrayList<>();
         for (Optional<KeyRange> rest = Optional.of(range); rest.isPresent(); ) {
-            chunks.add(RowChunk.read(new KeysOnly(keys), rest.get(), band, maxBytes));
+            chunks.add(RowChunk.read(new KeysOnly(keys), rest.get(), band, CellSet.NONE, maxBytes));
             rest = rest.get().after(chunks.getLast().keys());
         }
         return chunks;

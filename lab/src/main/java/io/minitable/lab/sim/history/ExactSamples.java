@@ -12,7 +12,8 @@ import java.util.TreeMap;
 
 /**
  * A sample read holds exactly the source rows at its timestamp whose hash is under its rate. So a sample never loses a
- * write that its watermark has passed, and samples that are read at one watermark nest.
+ * write that its watermark has passed, and samples that are read at one watermark nest. A shard has the values of an
+ * unsampled column in all its rows, or in none.
  */
 final class ExactSamples {
     private ExactSamples() {}
@@ -54,10 +55,14 @@ final class ExactSamples {
                         .toArray());
     }
 
-    private static void check(KeyHistory key, SampleRead read, List<Version> found, List<Version> expected) {
+    private static void check(KeyHistory key, SampleRead read, List<Version> found, List<Version> ofSource) {
+        List<Version> expected = read.lacksValues()
+                ? ofSource.stream().map(Version::withoutValue).toList()
+                : ofSource;
         // A delete leaves no trace, so one whose answer was lost may explain a missing row.
         boolean explained = found.size() == 1
                 && (expected.contains(found.getFirst())
+                        || key.mayBeUntraced(found.getFirst(), read.answeredNanos())
                         || (!found.getFirst().exists()
                                 && key.unknownWriteExplains(read.answeredNanos(), row -> !row.exists())));
         if (!explained) {

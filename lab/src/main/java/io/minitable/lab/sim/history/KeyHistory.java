@@ -51,7 +51,7 @@ public final class KeyHistory {
 
     /** Takes a read as proof that a write was applied, which has to agree with all else that is known of that write. */
     void witness(Version version, long seenNanos) {
-        if (!version.exists()) {
+        if (!version.exists() || version.value() == Version.LEFT_OUT) {
             return;
         }
         Attempt write = attempts.stream()
@@ -64,6 +64,13 @@ public final class KeyHistory {
         write.outcome = Attempt.Outcome.APPLIED;
         write.timestamp = version.timestamp();
         write.knownNanos = Math.min(write.knownNanos, seenNanos);
+    }
+
+    /** Whether a row without its value may be that of a write whose timestamp nobody has learnt. Only a value could name that write. */
+    boolean mayBeUntraced(Version version, long seenNanos) {
+        return version.value() == Version.LEFT_OUT
+                && applied().stream().noneMatch(write -> write.timestamp == version.timestamp())
+                && (unknownWriteExplains(seenNanos, Version::exists) || !excuses.isEmpty());
     }
 
     /** A write whose first outcome was lost, with the record of it, has a second when its client sends it again. */

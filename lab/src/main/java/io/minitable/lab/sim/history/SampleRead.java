@@ -6,7 +6,11 @@ import io.minitable.core.Sample;
 import java.util.List;
 import java.util.Map;
 
-/** A replica's rows for some keys and a sample, at a timestamp. A key has several versions only by a fault. */
+/**
+ * A replica's rows for some keys and a sample, at a timestamp. A key has several versions only by a fault.
+ *
+ * @param lacksValues whether its shard leaves the column of the values out
+ */
 public record SampleRead(
         String node,
         long tableId,
@@ -14,4 +18,5 @@ public record SampleRead(
         Sample sample,
         long at,
         long answeredNanos,
-        Map<Key, List<Version>> rows) {}
+        Map<Key, List<Version>> rows,
+        boolean lacksValues) {}
