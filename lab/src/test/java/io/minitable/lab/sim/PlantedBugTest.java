@@ -1,6 +1,7 @@
 package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -8,11 +9,16 @@ import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The simulator is worth only what it can catch. For each bug, some seed has to fail with it, and to pass without it.
@@ -26,21 +32,36 @@ class PlantedBugTest {
 
     private record Catch(long seed, String how) {}
 
-    @ParameterizedTest
-    @EnumSource
-    void someSeedCatches(PlantedBug bug, @TempDir Path folder) throws IOException, ReflectiveOperationException {
+    /** Each bug runs on freshly loaded classes, which are slow until they are compiled. So several run at once. */
+    @TestFactory
+    Stream<DynamicTest> someSeedCatches(@TempDir Path folder) {
+        ExecutorService hunters = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors() / 6 + 1);
+        List<DynamicTest> tests = Stream.of(PlantedBug.values())
+                .map(bug -> {
+                    Future<Optional<Catch>> found =
+                            hunters.submit(() -> hunt(bug, Files.createDirectory(folder.resolve(bug.name()))));
+                    return dynamicTest(bug.name(), () -> note(bug, found.get()));
+                })
+                .toList();
+        hunters.shutdown();
+        return tests.stream();
+    }
+
+    private static Optional<Catch> hunt(PlantedBug bug, Path folder) throws IOException, ReflectiveOperationException {
         try (URLClassLoader system = bug.plant(folder)) {
             Method failure =
                     system.loadClass(Simulation.class.getName()).getMethod("failure", long.class, boolean.class);
-            Optional<Catch> found = caughtBy(failure, bug, bug.likelySeed()).or(() -> search(failure, bug));
-            assertThat(found).isPresent();
-            Catch caught = found.orElseThrow();
-            System.out.println(bug + ": seed " + caught.seed() + ": " + caught.how());
+            return caughtBy(failure, bug, bug.likelySeed()).or(() -> search(failure, bug));
+        }
+    }
 
-            if (RENEWS) {
-                Files.writeString(
-                        BUGS, Files.readString(BUGS).replaceFirst("(\\b" + bug + "\\(\\s*)\\d+", "$1" + caught.seed()));
-            }
+    private static void note(PlantedBug bug, Optional<Catch> found) throws IOException {
+        assertThat(found).as("a seed that catches %s", bug).isPresent();
+        Catch caught = found.orElseThrow();
+        System.out.println(bug + ": seed " + caught.seed() + ": " + caught.how());
+        if (RENEWS) {
+            Files.writeString(
+                    BUGS, Files.readString(BUGS).replaceFirst("(\\b" + bug + "\\(\\s*)\\d+", "$1" + caught.seed()));
         }
     }
 
