@@ -169,6 +169,7 @@ specification that it was built to. None of them is in this repository.
 - [Twenty shards on one machine](twenty-shards-on-one-machine.md)
 - [The collector of sample servers and gateways](collectors.md)
 - [A thousand tablet servers](a-thousand-servers.md)
+- [The source on many machines](source-on-machines.md)
 - [The first minute, and answers that were sent old](the-first-minute.md)
 - [The slowest panels](the-slowest-panels.md)
 - [Windows, lookups and calendars as joins](a-samples-own-groups.md)

@@ -35,7 +35,8 @@ class PlantedBugTest {
     /** Each bug runs on freshly loaded classes, which are slow until they are compiled. So several run at once. */
     @TestFactory
     Stream<DynamicTest> someSeedCatches(@TempDir Path folder) {
-        ExecutorService hunters = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors() / 6 + 1);
+        ExecutorService hunters =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors() / 6 + 1);
         List<DynamicTest> tests = Stream.of(PlantedBug.values())
                 .map(bug -> {
                     Future<Optional<Catch>> found =
