@@ -127,6 +127,7 @@ specification that it was built to. None of them is in this repository.
 - [No statement stops a server](no-statement-stops-a-server.md)
 - [Standing results](standing-results.md)
 - [Differences that any replica can give, and hedging](differences.md)
+- [A kept result is built only on the rows that it came from](digests.md)
 - [The final step as a kept dataflow](final-step.md)
 - [One compiler for scalars](scalars-in-java.md)
 - [Lanes: overload without collapse](lanes.md)

@@ -55,7 +55,7 @@ background refreshes needless. That changes what every scan and every copy of a 
 
 A new lineage told a gateway that a replica had been rebuilt. Without it, a copy that was made from a wrong replica would stay wrong for as long as it was refreshed from the right one. The same holds after
 lost writes, if one replica had them and the other never did. A digest of the rows at a watermark would catch everything, but needs sums in every block and a pass over partial ones. So the keeper publishes
-the latest timestamp at which rows were found wrong or lost, and a copy that has ever been at or below it is dropped. Until a loss is listed, such a copy can still count the lost writes.
+the latest timestamp at which rows were found wrong or lost, and a copy that has ever been at or below it is dropped. Until a loss is listed, such a copy can still count the lost writes. That proved too little, and [digests](digests.md) have replaced it.
 
 ## Hedging
 

@@ -15,7 +15,7 @@ Each needs a fault that the guarantees already exclude, but on 255f98a1 the erro
 | A tablet is rolled back. The one replica that had the lost writes has served them, and dies before it notices. The controllers had not seen them. | Only listed losses count (`WatermarkKeeper.java:341`), and this one is never listed. The same holds if all nodes but a gateway go back. Even a loss that is listed is counted until then. |
 
 Building each result anew after some time, such as the audit's interval, would bound all three. Replicating the mark would narrow only the second.
-Since this review, a result is built anew after an hour, and `docs/guarantees.md` and `docs/upgrading.md` say what is weaker. The rest stands.
+Since this review, [digests](digests.md) have ended all three.
 
 No new wrong answer was found for these:
 

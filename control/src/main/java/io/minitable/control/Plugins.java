@@ -16,7 +16,6 @@ final class Plugins {
         WatermarkKeeper keeper = new WatermarkKeeper(context);
         ShardManager shards = new ShardManager(context, keeper);
         HistoryKeeper histories = new HistoryKeeper(context);
-        keeper.learnLossesFrom(histories);
         return List.of(keeper, shards, histories, new BackupKeeper(context));
     }
 }

@@ -25,9 +25,6 @@ public final class Reports {
     private final Loop loop;
     private final Map<Long, Heard> byNode = new HashMap<>();
 
-    /** By table, the latest timestamp at which a replica may have served rows that an audit found wrong. It outlasts the reports. */
-    private final Map<Long, Long> wrongUntil = new HashMap<>();
-
     private record Heard(long atNanos, boolean catchingUp, Map<Long, ReplicaReport> byShard) {}
 
     Reports(Loop loop) {
@@ -38,9 +35,6 @@ public final class Reports {
         Map<Long, ReplicaReport> byShard = new HashMap<>();
         for (ReplicaReport replica : report.getReplicasList()) {
             byShard.put(replica.getShardId(), replica);
-            if (replica.getWrongUntil() > 0) {
-                wrongUntil.merge(replica.getTableId(), replica.getWrongUntil(), Math::max);
-            }
         }
         byNode.values().removeIf(this::isOld);
         byNode.put(report.getNodeId(), new Heard(loop.nanoTime(), report.getCatchingUp(), byShard));
@@ -53,10 +47,6 @@ public final class Reports {
             micros += REPORT_MICROS + REPLICA_MICROS * heard.byShard.size();
         }
         return micros;
-    }
-
-    long wrongUntil(long tableId) {
-        return wrongUntil.getOrDefault(tableId, 0L);
     }
 
     boolean isCatchingUp(NodeRef node) {

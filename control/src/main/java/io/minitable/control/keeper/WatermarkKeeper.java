@@ -63,7 +63,6 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final SortedSet<Long> tablesToJudge = new TreeSet<>();
     private final List<Poll> polls = new ArrayList<>();
     private final SortedSet<Long> tablesToRenew = new TreeSet<>();
-    private LongFunction<List<LostWrites>> losses = _ -> List.of();
     private boolean proposing;
     private volatile double oldestAgeSeconds = Double.NaN;
     private boolean leading;
@@ -91,11 +90,6 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .description("Age of the oldest watermark of any table; only the controllers' leader knows it")
                 .baseUnit("seconds")
                 .register(context.environment().meters());
-    }
-
-    /** Tells it where to find each table's lost writes, which gateways must not go on counting. */
-    public void learnLossesFrom(ControlPlugin histories) {
-        losses = tableId -> histories.listedLosses(tableId, KeyRange.ALL);
     }
 
     public Reports reports() {
@@ -337,11 +331,6 @@ public final class WatermarkKeeper implements ControlPlugin {
             return message.build();
         }
         message.setInDoubt(doubts.covers(table));
-        if (Gate.DIFFERENCES.isOpenAt(context.catalog().clusterVersion())) {
-            message.setWrongUntil(losses.apply(tableId).stream()
-                    .mapToLong(loss -> Math.max(loss.getTo(), loss.getNoticedAt()))
-                    .reduce(reports.wrongUntil(tableId), Math::max));
-        }
         for (HashBand hashes : Messages.extents(ready)) {
             List<BandDescriptor> bands = ready.stream()
                     .filter(band -> hashes.encloses(Messages.band(band.getHashes())))

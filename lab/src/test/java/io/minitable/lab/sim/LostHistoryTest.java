@@ -55,7 +55,6 @@ class LostHistoryTest {
         restore();
 
         assertReportedAndRebuilt("s1", "s2", "the controllers");
-        assertThat(scene.reading().wrongUntil(scene.table().id())).isBetween(lostWrite, scene.watermark());
         for (SimulatedNode sample : samples) {
             Aside aside = sample.disks().samples().aside().getFirst();
             List<Long> kept = new ArrayList<>();

@@ -207,14 +207,10 @@ class SampleShardsTest {
     @Test
     void anAuditFindsALostRowAndTheReplicaIsRepaired() {
         SampleScene scene = withARowLost(Map.of());
-        long served = scene.watermark();
-        assertThat(scene.reading().wrongUntil(scene.table().id())).isZero();
 
         assertThat(scene.world.await(scene.cluster.samples().audit(TABLE)))
                 .extracting(Audited::mismatches)
                 .containsExactly(0L, 1L);
-        scene.runSeconds(1);
-        assertThat(scene.reading().wrongUntil(scene.table().id())).isBetween(served, scene.watermark());
         scene.finish();
         assertThat(scene.world.await(scene.cluster.samples().audit(TABLE))).allMatch(found -> found.mismatches() == 0);
     }

@@ -52,11 +52,6 @@ record GuardedShards(Shards shards, Fragment whole, long maxValues) implements S
     }
 
     @Override
-    public long wrongUntil(Read.Partial read) {
-        return shards.wrongUntil(read);
-    }
-
-    @Override
     public void check() {
         shards.check();
     }

@@ -176,8 +176,7 @@ public final class OwnerService {
         watermarks
                 .addTablesBuilder()
                 .setTableId(request.getTableId())
-                .setWatermark(request.getWatermark())
-                .setWrongUntil(request.getSubscription().getPartition().getWrongUntil());
+                .setWatermark(request.getWatermark());
         return new SampleView(
                 new WatermarkReading(watermarks.build(), catalog, cluster.clock(), cluster.nearNodeIds()),
                 request.getWatermark(),

@@ -37,7 +37,6 @@ record Owners(Shards shards, Read.Partial read, List<Scalar> by, int count) {
                 .setKeys(Messages.of(read.ranges().getFirst()))
                 .addAllBy(by.stream().map(Expressions::encode).toList())
                 .setCount(count)
-                .setWrongUntil(shards.wrongUntil(read))
                 .addAllReductions(reductions)
                 .build();
         int shardCount = shards.partsOf(read).size();

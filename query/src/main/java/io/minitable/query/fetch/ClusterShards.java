@@ -40,11 +40,6 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
     }
 
     @Override
-    public long wrongUntil(Read.Partial read) {
-        return view.reading().wrongUntil(read.table().id());
-    }
-
-    @Override
     public void check() {
         cancellation.check();
     }

@@ -28,11 +28,6 @@ public interface Shards {
         return true;
     }
 
-    /** The read's rows at this watermark or an earlier one may have been found wrong since they were served. */
-    default long wrongUntil(Read.Partial read) {
-        return 0;
-    }
-
     /** Throws if the query is no longer wanted. */
     default void check() {}
 

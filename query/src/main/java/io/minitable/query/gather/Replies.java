@@ -1,5 +1,8 @@
 package io.minitable.query.gather;
 
+import io.minitable.protocol.GroupChanges;
+import io.minitable.core.KeyRange;
+import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.planner.Read;
@@ -23,7 +26,7 @@ final class Replies implements AutoCloseable {
     private final NavigableMap<Integer, Reply> replies = new TreeMap<>();
 
     /** It is whole if it has everything, and not only changes. */
-    record Reply(boolean isRows, boolean isWhole, Feed chunks) {}
+    record Reply(boolean isRows, boolean isWhole, long digest, long baselineDigest, Feed chunks) {}
 
     Replies(Read.Partial read, Shards shards) {
         this.read = read;
@@ -47,8 +50,8 @@ final class Replies implements AutoCloseable {
             for (Feed feed : feeds) {
                 var first = (Feed.Chunk.Encoded) requireNonNull(feed.next());
                 boolean isRows = !first.batch().hasChanges();
-                boolean isWhole = isRows || first.batch().getChanges().getIsWhole();
-                replies.put(senders.next(), new Reply(isRows, isWhole, feed.givingBack(first)));
+                GroupChanges header = first.batch().getChanges();
+                replies.put(senders.next(), new Reply(isRows, isRows || header.getIsWhole(), header.getDigest(), header.getBaselineDigest(), feed.givingBack(first)));
             }
         } catch (RuntimeException failure) {
             feeds.forEach(Feed::close);
@@ -58,6 +61,10 @@ final class Replies implements AutoCloseable {
 
     Reply of(int shard) {
         return requireNonNull(replies.get(shard));
+    }
+
+    ImmutableMap<KeyRange, Long> digestsOf(List<KeyRange> parts) {
+        return IntStream.range(0, parts.size()).boxed().collect(ImmutableMap.toImmutableMap(parts::get, shard -> of(shard).digest()));
     }
 
     boolean has(Predicate<Reply> test) {

@@ -1,5 +1,6 @@
 package io.minitable.query.gather;
 
+import com.google.common.collect.ImmutableMap;
 import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
 import io.minitable.rpc.memory.MemoryAccount;
@@ -54,9 +55,6 @@ final class StandingResult {
         @Nullable
         Fetch latest;
 
-        /** The earliest watermark that the groups have had. Whatever was wrong then is still in them. */
-        long earliestWatermark = Long.MAX_VALUE;
-
         Copy(MergedGroups groups, @Nullable SummaryColumns summaries, MemoryAccount memory) {
             this.groups = groups;
             this.summaries = summaries;
@@ -64,8 +62,8 @@ final class StandingResult {
         }
     }
 
-    /** The read has the fragment that the shards were sent. */
-    record Fetch(Read.Partial read, List<KeyRange> parts, long watermark, long endNanos) {
+    /** The read has the fragment that the shards were sent. The digests are of the rows that each answered from, in their order. */
+    record Fetch(Read.Partial read, ImmutableMap<KeyRange, Long> digests, long watermark, long endNanos) {
         Fragment fragment() {
             return read.fragment();
         }

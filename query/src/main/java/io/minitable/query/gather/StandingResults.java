@@ -58,7 +58,9 @@ public final class StandingResults {
         WHOLE,
         ROWS,
         /** What another query fetched while this one waited. */
-        SHARED
+        SHARED,
+        /** Changes that were thrown away, since some replica has had other rows than the kept groups came from. */
+        MISMATCHED
     }
 
     /** What reads must have in common, beside their form. Shards check that a baseline has the form of their query. */
@@ -90,7 +92,7 @@ public final class StandingResults {
                     Counter.builder("minitable.gateway.standing.answers")
                             .tag("as", outcome.name().toLowerCase(Locale.ROOT))
                             .description(
-                                    "Shards' answers to aggregates: as changes, whole, as rows that are not kept, or shared with another query")
+                                    "Shards' answers to aggregates: as changes, whole, as rows that are not kept, shared with another query, or as changes to other rows than were kept")
                             .register(meters));
         }
     }

@@ -1,5 +1,7 @@
 package io.minitable.query.gather;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -48,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Visit implements AutoCloseable {
     private static final int MAX_ROWS_PAUSE = 64;
-
-    /** A wrong replica may be lost before an audit finds it, and no later change would take its rows out of the groups. */
-    private static final long LONGEST_LIFE_MICROS = TimeUnit.HOURS.toMicros(1);
 
     /** An update that needs this share of the spare memory is a large build. */
     private static final int LARGE_SHARE = 16;
@@ -152,10 +151,7 @@ final class Visit implements AutoCloseable {
         }
         BooleanSupplier leavesRows = () -> summaries == null && replies.has(Reply::isRows);
         ask(replies, IntStream.range(0, parts.size()), copy, fragment, maxGroups);
-        if (copy.latest != null
-                && replies.has(Reply::isWhole)
-                && !copy.groups.canReplaceParts()
-                && !leavesRows.getAsBoolean()) {
+        if (!leavesRows.getAsBoolean() && !canTake(replies, copy, parts)) {
             result.forgetGroups();
             copy = copyFor(fragment, parts, summaries);
             ask(replies, replies.shardsWhose(reply -> !reply.isWhole()), copy, fragment, maxGroups);
@@ -181,7 +177,7 @@ final class Visit implements AutoCloseable {
         Fragment fragment = requireNonNull(copy.latest).fragment();
         try (var replies = new Replies(read.with(fragment), shards)) {
             ask(replies, IntStream.range(0, parts.size()), copy, fragment, Integer.MAX_VALUE);
-            if (replies.has(Reply::isWhole)) {
+            if (replies.has(Reply::isWhole) || !canTake(replies, copy, parts)) {
                 result.forgetGroups();
             } else {
                 boolean _ = merge(replies, parts, copy, fragment);
@@ -189,10 +185,33 @@ final class Visit implements AutoCloseable {
         }
     }
 
-    private boolean canUpdate(Copy copy, List<KeyRange> parts) {
-        return copy.latest != null
-                && copy.earliestWatermark > Math.max(shards.wrongUntil(read), shards.watermark() - LONGEST_LIFE_MICROS)
-                && copy.groups.follow(parts);
+    /**
+     * Whether the replies lead from the copy to this query's version. Their differences must start from the very rows that the copy was
+     * made of. Those of another replica are the same unless one of the two is wrong, or the source has lost writes.
+     */
+    private boolean canTake(Replies replies, Copy copy, List<KeyRange> parts) {
+        if (copy.latest == null) {
+            return true;
+        }
+        Map<KeyRange, Long> held = new HashMap<>(copy.latest.digests());
+        long offered = 0;
+        for (int shard = 0; shard < parts.size(); shard++) {
+            Reply reply = replies.of(shard);
+            if (!reply.isWhole()) {
+                offered += reply.baselineDigest();
+            } else if (!copy.groups.canReplaceParts() || held.remove(parts.get(shard)) == null) {
+                return false;
+            }
+        }
+        if (offered != held.values().stream().mapToLong(Long::longValue).sum()) {
+            owner.count(Outcome.MISMATCHED, parts.size());
+            return false;
+        }
+        return true;
+    }
+
+    private static boolean canUpdate(Copy copy, List<KeyRange> parts) {
+        return copy.latest != null && copy.groups.follow(parts);
     }
 
     /** The kept groups if they can be updated, and otherwise empty ones. */
@@ -221,14 +240,14 @@ final class Visit implements AutoCloseable {
                 && latest.endNanos() - arrivalNanos > 0
                 && !copy.groups.hasChanges()
                 && latest.watermark() == shards.watermark()
-                && latest.parts().equals(parts)
+                && latest.digests().keySet().asList().equals(parts)
                 && latest.read().table().equals(read.table())
                 && latest.fragment().equals(fragment);
     }
 
     /** Asks some shards for the difference from the copy's version, or for everything if it has none. */
     private void ask(Replies replies, IntStream numbers, Copy copy, Fragment fragment, int maxGroups) {
-        var subscription = Subscription.newBuilder().setMaxGroups(maxGroups).setIsSigned(copy.groups.isSigned());
+        var subscription = Subscription.newBuilder().setMaxGroups(maxGroups).setIsSigned(copy.groups.isSigned()).setWantsDigests(shards.giveDifferences());
         Fetch known = copy.latest;
         if (known == null || !shards.giveDifferences()) {
             replies.ask(numbers, _ -> subscription.build(), List.of());
@@ -262,10 +281,9 @@ final class Visit implements AutoCloseable {
                     .mapToObj(shard -> changesOf(replies.of(shard), fragment))
                     .toList();
             isMerged = Claimant.run(() -> apply(answers, copy), Visit::noRoom);
-            copy.earliestWatermark = Math.min(copy.earliestWatermark, shards.watermark());
             copy.latest = replies.has(Reply::isRows)
                     ? null
-                    : new Fetch(read.with(fragment), parts, shards.watermark(), System.nanoTime());
+                    : new Fetch(read.with(fragment), replies.digestsOf(parts), shards.watermark(), System.nanoTime());
             return isMerged;
         } finally {
             answerBytes = 0;
@@ -361,7 +379,7 @@ final class Visit implements AutoCloseable {
         Fetch latest = result.copy == null ? null : result.copy.latest;
         int shardCount = latest == null || requireNonNull(result.copy).groups.isSigned()
                 ? 1
-                : latest.parts().size();
+                : latest.digests().size();
         return 3 * Trees.heapBytes(fragment.scalars())
                 + (long) COLUMN_BYTES
                         * (shardCount + 2)

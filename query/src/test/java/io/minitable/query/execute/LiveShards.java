@@ -58,7 +58,6 @@ final class LiveShards implements Shards, AutoCloseable {
 
     LiveTable table;
     long watermark;
-    long wrongUntil;
     boolean giveDifferences = true;
 
     /** Run between a shard's units of work, between the gateway's, and before the gateway gets its replies. Each may throw. */
@@ -94,7 +93,6 @@ final class LiveShards implements Shards, AutoCloseable {
     void load(LiveTable rows) {
         table = rows;
         watermark = rows.now();
-        wrongUntil = 0;
         giveDifferences = true;
         Arrays.fill(floors, 0);
         onSecondServer.clear();
@@ -169,11 +167,6 @@ final class LiveShards implements Shards, AutoCloseable {
     @Override
     public boolean giveDifferences() {
         return giveDifferences;
-    }
-
-    @Override
-    public long wrongUntil(Read.Partial read) {
-        return wrongUntil;
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.minitable.query.execute;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
+import java.util.Collections;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -67,9 +71,6 @@ final class LiveTable {
     private final int ids;
     private long now;
 
-    /** The blocks show every change after this. */
-    private long historyFrom;
-
     /** Is added to the numbers of new rows, so that quantiles can be made to move. */
     private int level;
 
@@ -77,15 +78,6 @@ final class LiveTable {
 
     LiveTable(int ids, RandomGenerator random) {
         this(SCHEMA, ids, table -> table::row, random);
-    }
-
-    /** The rows of a sample that was filled anew, some time after another's last write. */
-    LiveTable(int ids, RandomGenerator random, LiveTable earlier) {
-        this(ids, random);
-        deleteIf(_ -> true);
-        now = earlier.now + 2;
-        write(LongStream.range(0, ids), PRESENT);
-        historyFrom = now;
     }
 
     /** Any other table. A row that is written again has the same values. */
@@ -105,10 +97,6 @@ final class LiveTable {
 
     long now() {
         return now;
-    }
-
-    long historyFrom() {
-        return historyFrom;
     }
 
     /** Those of the latest timestamp. */
@@ -143,11 +131,25 @@ final class LiveTable {
                 0);
     }
 
+    /** Damages the row of the lowest id, and leaves no trace: it goes, or gets another value in a column. */
+    void corrupt(@Nullable String column, @Nullable Object value) {
+        long id = Collections.min(places.keySet());
+        Place old = places.remove(id);
+        BandBlocks.Entry entry = blocks.get(old.block);
+        long[] hidden = Bitmaps.none(entry.block().rowCount());
+        Bitmaps.set(hidden, old.row);
+        blocks.set(old.block, new BandBlocks.Entry(entry.block(), entry.visibility().without(hidden)));
+        if (column != null) {
+            List<Object> row = new ArrayList<>(old.values);
+            row.set(Iterables.indexOf(schema.columns(), each -> each.name().equals(column)), value);
+            add(Map.of(id, row), entry.block().commits().get(old.row));
+        }
+    }
+
     /** Deletes some rows, and writes a share of them anew. */
     private void write(LongStream changed, double share) {
         now++;
-        List<StoredRow> rows = new ArrayList<>();
-        Map<ByteString, Map.Entry<Long, List<Object>>> byKey = new HashMap<>();
+        Map<Long, List<Object>> written = new LinkedHashMap<>();
         changed.forEach(id -> {
             Place old = places.remove(id);
             if (old != null) {
@@ -157,14 +159,22 @@ final class LiveTable {
                         new BandBlocks.Entry(entry.block(), entry.visibility().withDeath(old.row, now)));
             }
             if (random.nextDouble() < share) {
-                List<Object> row = rowOfId.apply(id);
-                byKey.put(schema.keyOf(row).toByteString(), Map.entry(id, row));
-                rows.add(StoredRow.newBuilder()
-                        .setKey(schema.keyOf(row).toByteString())
-                        .setValue(schema.encode(row))
-                        .setCommitTimestamp(now)
-                        .build());
+                written.put(id, rowOfId.apply(id));
             }
+        });
+        add(written, now);
+    }
+
+    private void add(Map<Long, List<Object>> byId, long commit) {
+        List<StoredRow> rows = new ArrayList<>();
+        Map<ByteString, Map.Entry<Long, List<Object>>> byKey = new HashMap<>();
+        byId.forEach((id, row) -> {
+            byKey.put(schema.keyOf(row).toByteString(), Map.entry(id, row));
+            rows.add(StoredRow.newBuilder()
+                    .setKey(schema.keyOf(row).toByteString())
+                    .setValue(schema.encode(row))
+                    .setCommitTimestamp(commit)
+                    .build());
         });
         Iterator<StoredRow> inOrder = RowEncoder.sorted(rows).iterator();
         RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(rows), written -> {
@@ -194,7 +204,7 @@ final class LiveTable {
     /** As a replica sees it that has forgotten the changes up to its floor. */
     ShardView view(KeyRange keys, Rate rate, long at, long floor) {
         var band = new BandBlocks(
-                origin, now, HashBand.ALL, Math.min(at, Math.max(floor, historyFrom)), List.copyOf(blocks));
+                origin, now, HashBand.ALL, Math.min(at, floor), List.copyOf(blocks));
         var scope = new ShardView.Scope(keys, rate.lastHash(), Math.max(now, at));
         return new ShardView(columns.schema(), scope, List.of(band), () -> {})
                 .rewoundTo(at)

@@ -1,5 +1,9 @@
 package io.minitable.query.execute;
 
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import org.junit.jupiter.params.provider.Arguments;
+import java.math.BigDecimal;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -57,6 +61,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What gateways and shards keep gives the answers of fresh scans, for work in proportion to the changes. */
 class StandingResultsTest {
     private static final long ROOMY = 256 << 20;
+
+    /** The gateway adds up the first's totals, keeps each shard's of the second, and counts the third's values. */
+    private static final List<String> PANELS_OF_EACH_FORM = List.of(
+            "SELECT kind, count(*), sum(bytes), sum(score), sum(wei), count(visitor) FROM clicks GROUP BY 1",
+            "SELECT kind, count(*), max(bytes), max(score), sum(wei) FROM clicks GROUP BY 1",
+            "SELECT kind, count(*), count(DISTINCT visitor) FROM clicks GROUP BY 1");
 
     @AutoClose
     static LocalTables tables;
@@ -165,7 +175,7 @@ class StandingResultsTest {
             churn(random.nextInt(8) == 0 ? 1_500 : random.nextInt(30));
             disturb(random);
             shards.watermark =
-                    Math.max(Math.max(1, shards.table.historyFrom()), shards.table.now() - random.nextInt(3));
+                    Math.max(1, shards.table.now() - random.nextInt(3));
             for (String panel : panels) {
                 Gateway gateway = gateways.get(random.nextInt(5) / 2);
                 String sql = RandomPanels.at(panel, 120L * step - random.nextInt(200));
@@ -315,32 +325,52 @@ class StandingResultsTest {
         assertThat(gateway.answers("whole")).isEqualTo(wholes + 3);
     }
 
-    @Test
-    void nothingIsBuiltOnRowsThatWereFoundWrong() {
-        String sql = "SELECT kind, count(*), sum(cost) FROM clicks GROUP BY 1";
-        load(2_000, new SplittableRandom(10));
-        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
-        gateway.check(sql);
-        // The replica that has answered had other rows than the one that is asked next.
-        shards.wrongUntil = shards.watermark;
-        shards.table = new LiveTable(2_000, new SplittableRandom(11));
-        churn(20);
-        gateway.check(sql);
-        churn(20);
-        gateway.check(sql);
-        assertThat(gateway.answers("changes")).isEqualTo(3);
+    /** A column and a wrong value of it, or nulls for a row that is missing. */
+    static Stream<Arguments> damage() {
+        return Stream.of(
+                arguments(null, null),
+                arguments("kind", "k9"),
+                arguments("kind", null),
+                arguments("bytes", 1_000_000_000),
+                arguments("score", 1e6),
+                arguments("visitor", new UUID(7, 7)),
+                arguments("wei", BigDecimal.TEN.pow(25)));
     }
 
-    @Test
-    void wrongRowsThatNobodyReportsLeaveAResultWithinAnHour() {
-        String sql = "SELECT kind, count(*), sum(cost) FROM clicks GROUP BY 1";
-        load(2_000, new SplittableRandom(10));
-        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
-        gateway.check(sql);
-        // The replica that has answered had other rows, and is lost before any audit.
-        shards.table = new LiveTable(2_000, new SplittableRandom(11));
-        shards.watermark += TimeUnit.HOURS.toMicros(1);
-        gateway.check(sql);
+    @ParameterizedTest
+    @MethodSource("damage")
+    void theErrorOfAWrongReplicaEndsWithItsUseThoughNobodyNoticesIt(String column, Object value) {
+        for (String sql : PANELS_OF_EACH_FORM) {
+            load(2_000, new SplittableRandom(10));
+            var right = new LiveTable(2_000, new SplittableRandom(10));
+            shards.table.corrupt(column, value);
+            var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+            gateway.fetch(sql).close();
+
+            shards.table = right;
+            shards.split(0.5);
+            churn(20);
+            gateway.check(sql);
+            double wholes = gateway.answers("whole");
+            churn(20);
+            gateway.check(sql);
+            assertThat(gateway.answers("whole")).isEqualTo(wholes);
+        }
+    }
+
+    /** The row goes wrong after it was counted, and is then deleted, so that no audit could find anything. */
+    @ParameterizedTest
+    @MethodSource("damage")
+    void aRowIsNeverTakenOutWithOtherValuesThanItCameWith(String column, Object value) {
+        for (String sql : PANELS_OF_EACH_FORM) {
+            load(2_000, new SplittableRandom(10));
+            var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+            gateway.check(sql);
+            shards.table.corrupt(column, value);
+            shards.table.deleteIf(row -> (Long) row.getFirst() < 10);
+            churn(20);
+            gateway.check(sql);
+        }
     }
 
     @ParameterizedTest
@@ -365,7 +395,7 @@ class StandingResultsTest {
             case 11 -> shards.giveDifferences = !shards.giveDifferences || random.nextBoolean();
             case 1, 2 -> shards.failOver(random);
             case 3 -> shards.restart(random.nextInt(2));
-            case 4 -> shards.table = new LiveTable(2_000, random, shards.table);
+            case 4 -> shards.table = new LiveTable(2_000, random); // Other rows at the same timestamps, unannounced.
             case 5 -> shards.table.addColumn(Column.of("c" + shards.table.now(), ColumnType.TEXT));
             case 6, 7 -> shards.table.raiseLevel();
             default -> {}
@@ -414,20 +444,23 @@ class StandingResultsTest {
         shards.resetCounts();
         gateways.forEach(gateway -> gateway.fetch(sql.apply(0)).close());
         long wholeBytes = shards.bytesSent.get() / gateways.size();
+        long rowsRead = 0;
+        // An update is two rows, and about six cross the window's ends at each step.
+        int rowsInAStep = 2 * changes + 12;
         // Each gateway has another version, and every third asker is behind the one before it.
         for (int step = 1; step <= 12; step++) {
             churn(changes);
             shards.watermark -= step % 3 == 0 ? 2 : 0;
             shards.resetCounts();
             gateways.get(step % gateways.size()).fetch(sql.apply(step)).close();
-            // An update is two rows, and about six cross the window's ends at each step.
-            int rowsInAStep = 2 * changes + 12;
             assertThat(shards.scans).hasValue(0);
             assertThat(shards.requests).hasValue(3);
-            assertThat(shards.rowsRead).hasValueBetween(1, (gateways.size() + 2L) * rowsInAStep);
+            assertThat(shards.rowsRead).hasValueBetween(1, (long) gateways.size() * rowsInAStep);
+            rowsRead += shards.rowsRead.get();
             assertThat(shards.rowsSent).hasValueBetween(1, (gateways.size() + 2L) * rowsInAStep);
             assertThat(shards.bytesSent).hasValueLessThan(wholeBytes / 20);
         }
+        assertThat(rowsRead / 12).isLessThanOrEqualTo(3L * rowsInAStep);
         gateways.getFirst().check(sql.apply(12));
     }
 

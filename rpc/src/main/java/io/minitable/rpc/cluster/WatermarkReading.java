@@ -62,11 +62,6 @@ public final class WatermarkReading {
         return table(tableId).getWatermark();
     }
 
-    /** Rows that were served up to this timestamp may since have been found wrong or lost. It is 0 if none were. */
-    public long wrongUntil(long tableId) {
-        return table(tableId).getWrongUntil();
-    }
-
     /** Roughly how many rows a ready row sample has. */
     public long approximateRows(long tableId, Rate rate) {
         return approximateRows(tableId, Sample.ofRows(rate));

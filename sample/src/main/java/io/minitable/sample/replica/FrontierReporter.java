@@ -197,11 +197,7 @@ final class FrontierReporter {
                 .setTableId(assignment.table().id())
                 .setShardId(replica.shardId())
                 .setAuditedRows(replica.auditedRows())
-                .setAuditMismatches(replica.auditMismatches())
-                .setWrongUntil(
-                        replica.wrongUntil() > 0 && Gate.DIFFERENCES.isOpenAt(cluster.version())
-                                ? replica.wrongUntil()
-                                : 0);
+                .setAuditMismatches(replica.auditMismatches());
         for (OpenReplica.Band band : open.bands()) {
             Coverage.Window window = band.coverage().window();
             BandReport.Builder bandReport = message.addBandsBuilder()

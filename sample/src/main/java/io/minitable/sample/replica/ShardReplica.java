@@ -51,7 +51,6 @@ final class ShardReplica {
     private boolean isUnauditedCopy;
     private long auditedRows;
     private long auditMismatches;
-    private long wrongUntil;
 
     /**
      * What the catalog wants this replica to hold.
@@ -156,11 +155,6 @@ final class ShardReplica {
 
     long auditedRows() {
         return auditedRows;
-    }
-
-    /** It may have served wrong rows up to this timestamp, and serves them no longer. It is 0 if no audit has found any. */
-    long wrongUntil() {
-        return wrongUntil;
     }
 
     long auditMismatches() {
@@ -306,13 +300,7 @@ final class ShardReplica {
 
     /** Throws a band's rows away, so that the source sends them again. It never fails. */
     CompletableFuture<Void> rebuild(long bandId) {
-        return withStore(replica -> {
-                    replica.bands().stream()
-                            .filter(band -> band.id() == bandId && band.isComplete())
-                            .forEach(band -> wrongUntil = Math.max(
-                                    wrongUntil, band.coverage().window().frontier()));
-                    return replica.discard(bandId);
-                })
+        return withStore(replica -> replica.discard(bandId))
                 .exceptionallyCompose(_ -> Futures.done())
                 .thenRun(() -> assign(assignment));
     }

@@ -242,6 +242,7 @@ class ShardHistoryTest {
             PartialQuery query =
                     Panels.panel(panel, at, source.schema().columns().size(), random);
             replica.assertAnswers(query, keys(first, last), rate, at);
+            replica.assertDigests(keys(first, last), rate, at);
             reads++;
             // A band's history begins at the highest floor of any of its keys.
             if (first == 0 && last == RANGES - 1) {

@@ -1,5 +1,17 @@
 package io.minitable.sample.query;
 
+import io.minitable.core.SqlState;
+import java.lang.foreign.Arena;
+import io.minitable.vector.parallel.Workers;
+import io.minitable.vector.block.RowDigests;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Visibility;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.RowEncoder;
+import io.minitable.vector.block.BandBlocks;
+import io.minitable.vector.block.Memory;
+import io.minitable.vector.block.ShardColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.CellSet;
@@ -57,6 +69,7 @@ final class TestReplica implements AutoCloseable {
     final ColumnStorage storage;
     ColumnShard shard;
 
+    private final RowDigests digests = new RowDigests(1 << 20);
     private final QueryEngines engines;
     private final Engine modelEngine;
 
@@ -155,6 +168,28 @@ final class TestReplica implements AutoCloseable {
             assertThat(countIn(changes))
                     .isEqualTo((Long) expected(after, keys, rate, at).getFirst()[0]
                             - (Long) expected(before, keys, rate, baseline).getFirst()[0]);
+        }
+    }
+
+    /** Compares the digest of each column with that of new blocks which hold just the model's rows. */
+    void assertDigests(KeyRange keys, Rate rate, long at) {
+        var columns = new ShardColumns(source.schema(), Memory.HEAP, SqlState.UNAVAILABLE::error);
+        List<BandBlocks.Entry> blocks = new ArrayList<>();
+        RowEncoder.encode(columns, source.by, RowEncoder.sorted(source.rows(keys, rate.hashes(), at)), written -> {
+            Block block = written.toBlock(Arena.ofAuto());
+            blocks.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
+        });
+        var model = new ShardView(
+                source.schema(),
+                new ShardView.Scope(KeyRange.ALL, HashBand.ALL.last(), at),
+                List.of(new BandBlocks(0, 0, HashBand.ALL, at, blocks)),
+                () -> {});
+        try (ShardView view = shard.view(new ShardView.Scope(keys, rate.lastHash(), at), pin(rate).bandIds(), _ -> {})) {
+            for (int column = Block.KEY_HASH; column < source.schema().columns().size(); column++) {
+                assertThat(digests.of(view, List.of(column), at, Workers.ALONE))
+                        .as("column %s of %s of %s at %s", column, rate, keys, at)
+                        .isEqualTo(digests.of(model, List.of(column), at, Workers.ALONE));
+            }
         }
     }
 

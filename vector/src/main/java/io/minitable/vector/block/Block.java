@@ -1,5 +1,7 @@
 package io.minitable.vector.block;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static io.minitable.vector.block.Bytes.INT;
 import static java.util.Objects.requireNonNull;
 
@@ -68,6 +70,7 @@ public final class Block {
     private final Key lastKey;
     private final List<Integer> dictionaryNumbers;
     private final AtomicReferenceArray<@Nullable BlockColumn> columns;
+    private final Map<RowDigests.Column, BlockDigest> digests = new ConcurrentHashMap<>();
 
     /** Reads and checks the footer. A column is checked when it is used. */
     public Block(MemorySegment bytes, ShardColumns shard) {
@@ -197,6 +200,10 @@ public final class Block {
 
     public IntegerColumn keyHashes() {
         return (IntegerColumn) column(KEY_HASH);
+    }
+
+    BlockDigest digest(RowDigests.Column column) {
+        return digests.computeIfAbsent(column, _ -> new BlockDigest(this, column));
     }
 
     boolean hasSiteHashes() {

@@ -151,13 +151,27 @@ public final class ShardView implements AutoCloseable {
         return slices;
     }
 
+    List<BandBlocks> bands() {
+        return bands;
+    }
+
+    /** A new bitmap of a block's rows that are in scope and visible at a timestamp. */
+    long[] rowsAt(long at, BandBlocks band, BandBlocks.Entry entry) {
+        return inScope(entry.visibility().notDeadAt(at), band, entry.block(), scope.keys, Long.MIN_VALUE, at);
+    }
+
+    /** Whether it has only some of a band's hashes. */
+    boolean cutsHashesOf(BandBlocks band) {
+        return Long.compareUnsigned(scope.lastHash, band.hashes().last()) < 0;
+    }
+
     /** Leaves the rows that have these keys, a hash in scope, and a commit after {@code from} and up to {@code to}. */
     private long[] inScope(long[] rows, BandBlocks band, Block block, KeyRange keys, long from, long to) {
         block.keepKeys(rows, keys);
         if (block.firstCommit() <= from || block.lastCommit() > to) {
             keep(rows, block.commits(), commit -> from < commit && commit <= to);
         }
-        if (Long.compareUnsigned(scope.lastHash, band.hashes().last()) < 0) {
+        if (cutsHashesOf(band)) {
             keep(rows, block.hashes(), hash -> Long.compareUnsigned(hash, scope.lastHash) <= 0);
         }
         return rows;

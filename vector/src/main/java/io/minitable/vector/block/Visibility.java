@@ -122,6 +122,20 @@ public final class Visibility {
         return false;
     }
 
+    /** Whether no fold or snapshot lies between the two. The deaths of one then begin with all those of the other. */
+    boolean keepsTheSameAs(Visibility other) {
+        return kept == other.kept;
+    }
+
+    /** Adds up the values of the deaths that are after a timestamp, or not among the first so many. */
+    long sumOverDeathsAfter(long timestamp, int first, long[] values) {
+        long sum = 0;
+        for (int death = deathCount - 1; death >= first || mayFollow(death, timestamp); death--) {
+            sum += death >= first || deathTimes[death] > timestamp ? values[death] : 0;
+        }
+        return sum;
+    }
+
     /** Whether this death, or one before it, can be after a timestamp. */
     private boolean mayFollow(int death, long timestamp) {
         return death >= 0 && latestDeath > timestamp && deathTimes[death] + disorder > timestamp;

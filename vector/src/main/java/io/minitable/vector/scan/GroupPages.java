@@ -28,9 +28,11 @@ final class GroupPages {
 
     private final Fragment fragment;
     private final Scan scan;
+    private final GroupChanges.Builder header;
     private final Deque<RowBatch> pieces = new ArrayDeque<>();
 
-    GroupPages(Fragment fragment, Scan scan) {
+    GroupPages(Fragment fragment, Scan scan, GroupChanges.Builder header) {
+        this.header = header;
         this.fragment = fragment;
         this.scan = scan;
     }
@@ -45,18 +47,18 @@ final class GroupPages {
         } finally {
             groups.trim();
         }
-        return after(GroupChanges.newBuilder().setIsWhole(true));
+        return withHeader();
     }
 
     /** A difference whose totals are to be added. */
     Iterator<RowBatch> signed(Difference difference) {
-        var header = GroupChanges.newBuilder().addAllShifts(difference.shiftsOfTotals());
+        header.addAllShifts(difference.shiftsOfTotals());
         Groups groups = difference.signed();
         if (difference.hasRows()) {
             writeGroups(groups, allOf(groups), some -> SignedTotals.of(groups, some, true));
             writePairs(groups);
         }
-        return after(header);
+        return withHeader();
     }
 
     /** A difference with the present totals of the groups that it touches, or of all. An extreme cannot be subtracted. */
@@ -70,7 +72,8 @@ final class GroupPages {
         } finally {
             kept.trim();
         }
-        return after(GroupChanges.newBuilder().setHasAllTotals(hasAllTotals));
+        header.setHasAllTotals(hasAllTotals);
+        return withHeader();
     }
 
     private static int[] allOf(Groups groups) {
@@ -84,7 +87,7 @@ final class GroupPages {
         return IntStream.concat(Arrays.stream(first), rest.stream()).toArray();
     }
 
-    private Iterator<RowBatch> after(GroupChanges.Builder header) {
+    private Iterator<RowBatch> withHeader() {
         pieces.addFirst(RowBatch.newBuilder().setChanges(header).build());
         return Iterators.consumingIterator(pieces.iterator());
     }

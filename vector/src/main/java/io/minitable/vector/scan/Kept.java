@@ -23,6 +23,9 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     private volatile @Nullable T result;
     private ShardView.@Nullable Mark mark;
 
+    /** Of the rows at the mark, as they were read then. */
+    private long digest;
+
     Kept(Shape shape) {
         this.shape = shape;
     }
@@ -34,6 +37,11 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     abstract void refresh(T kept, Scan scan, Move move, ShardView view);
 
     abstract long sizeBytes(T kept);
+
+    /** It differs if a view's rows at a timestamp are no longer those that were read. Listed rows need none, as they are taken out by key. */
+    long digest(Scan scan, ShardView view, long at) {
+        return 0;
+    }
 
     /** False for a result that only says that nothing can be kept. It is left as it is. */
     boolean isUsable(T kept) {
@@ -68,6 +76,7 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     /** The result for a query, which it goes on keeping. {@code onScan} is told why, if it has to be built. */
     T get(Scan scan, Shape wanted, ShardView view, Consumer<Rescan.Reason> onScan) {
         T latest;
+        long newDigest = digest(scan, view, view.scope().at());
         try {
             latest = refreshed(scan, wanted, view);
         } catch (Rescan | Unsupported | MinitableException failure) {
@@ -76,6 +85,7 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
             latest = build(scan, wanted.fragment(), view);
         }
         mark = view.mark();
+        digest = newDigest;
         shape = wanted;
         result = latest;
         return latest;
@@ -91,7 +101,9 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         try {
             mark = Claimant.run(
                     () -> {
+                        long newDigest = digest(scan, view, view.scope().at());
                         trim(refreshed(scan, shape, view));
+                        digest = newDigest;
                         return view.mark();
                     },
                     MemoryBudget::exhausted);
@@ -113,6 +125,9 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         }
         ShardView.Changes changes =
                 view.changesSince(requireNonNull(mark)).orElseThrow(() -> new Rescan(Rescan.Reason.HISTORY));
+        if (digest(scan, view, mark.scope().at()) != digest) {
+            throw new Rescan(Rescan.Reason.HISTORY);
+        }
         Move move = Move.between(scan, shape, wanted, view, changes, view::slices);
         try {
             refresh(kept, scan, move, view);

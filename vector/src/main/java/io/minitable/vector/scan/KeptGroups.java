@@ -53,6 +53,12 @@ final class KeptGroups extends Kept<Groups> {
         return groups;
     }
 
+    /** Gateways build on these groups, so a row must leave them with the values that it came with. */
+    @Override
+    long digest(Scan scan, ShardView view, long at) {
+        return scan.digest(shape().fragment(), view, at);
+    }
+
     @Override
     Groups build(Scan scan, Fragment fragment, ShardView view) {
         try {

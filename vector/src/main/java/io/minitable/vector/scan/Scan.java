@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.block.RowDigests;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -41,6 +42,7 @@ final class Scan {
 
     private final ScanPool pool;
     private final TimeIndexes indexes;
+    private final RowDigests digests;
     private final Room room;
     private final LongAdder spentNanos = new LongAdder();
     private final LongAdder rowsTaken = new LongAdder();
@@ -54,6 +56,7 @@ final class Scan {
     Scan(
             ScanPool pool,
             TimeIndexes indexes,
+            RowDigests digests,
             Room room,
             Requester requester,
             Deriver deriver,
@@ -61,6 +64,7 @@ final class Scan {
             Runnable checkpoint) {
         this.pool = pool;
         this.indexes = indexes;
+        this.digests = digests;
         this.room = room;
         this.requester = requester;
         this.deriver = deriver;
@@ -97,7 +101,7 @@ final class Scan {
     <U> void forEachApart(List<U> units, BiConsumer<U, Scan> work) {
         Consumer<U> worker = unit -> {
             long startNanos = System.nanoTime();
-            memory.apart(own -> work.accept(unit, new Scan(pool, indexes, room, requester, deriver, own, checkpoint)));
+            memory.apart(own -> work.accept(unit, new Scan(pool, indexes, digests, room, requester, deriver, own, checkpoint)));
             spentNanos.add(System.nanoTime() - startNanos);
         };
         pool.run(requester, units, worker, () -> worker);
@@ -149,6 +153,12 @@ final class Scan {
         Worker<Sink> worker = worker(compiler, having, List.of(), first == null ? all : first);
         groups.forEach(worker::run);
         return first == null ? List.copyOf(all.frames) : first.winners();
+    }
+
+    /** The digest of the rows at a timestamp, with the columns that a fragment reads. */
+    long digest(Fragment fragment, ShardView view, long at) {
+        List<Integer> columns = fragment.columnsRead().stream().map(Source::columnId).toList();
+        return digests.of(view, columns.isEmpty() ? List.of(Block.KEY_HASH) : columns, at, workersFor(0));
     }
 
     TimeIndexes indexes() {

@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import io.minitable.protocol.GroupChanges;
+import io.minitable.vector.block.RowDigests;
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.minitable.core.MinitableException;
@@ -29,6 +31,7 @@ public final class ScanExecutor {
     private final ScanPool pool;
     private final MemoryBudget memory;
     private final GroupCache cache;
+    private final RowDigests digests;
     private final Scan.Room room;
     private final AtomicLongMap<Rescan.Reason> scans = AtomicLongMap.create();
 
@@ -38,6 +41,7 @@ public final class ScanExecutor {
         this.pool = pool;
         this.memory = new MemoryBudget(workBytes);
         this.cache = new GroupCache(reuseBytes);
+        this.digests = new RowDigests(reuseBytes / 32);
     }
 
     /** With the system's folder for temporary files. */
@@ -141,7 +145,7 @@ public final class ScanExecutor {
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
             this.checkpoint = checkpoint;
-            this.scan = new Scan(pool, cache.indexes(), room, requester, deriver, account, checkpoint);
+            this.scan = new Scan(pool, cache.indexes(), digests, room, requester, deriver, account, checkpoint);
         }
 
         /**
@@ -194,10 +198,10 @@ public final class ScanExecutor {
             if (!Difference.isWithinReach(subscription, view)) {
                 return Optional.empty();
             }
-            var pages = new GroupPages(fragment, scan);
             try {
                 Shape shape = Shape.of(fragment);
                 var difference = new Difference(scan, subscription.getBaseline(), shape, view, cache.wideCodes());
+                var pages = new GroupPages(fragment, scan, header(fragment, subscription, true));
                 if (subscription.getIsSigned()) {
                     cache.noteUse(shape, view);
                     return Optional.of(new Results(fragment.results(), pages.signed(difference), true));
@@ -214,6 +218,18 @@ public final class ScanExecutor {
                 account.close();
                 return Optional.empty();
             }
+        }
+
+        /** What begins an answer to a subscription: the digests of the rows that it leads to, and of those that it starts from. */
+        private GroupChanges.Builder header(Fragment fragment, Subscription subscription, boolean isDifference) {
+            var header = GroupChanges.newBuilder().setIsWhole(!isDifference);
+            if (subscription.getWantsDigests()) {
+                header.setDigest(scan.digest(fragment, view, view.scope().at()));
+                if (isDifference) {
+                    header.setBaselineDigest(scan.digest(fragment, view, subscription.getBaseline().getWatermark()));
+                }
+            }
+            return header;
         }
 
         /** Of groups that do not fit in memory, it computes only those that are named, or those that lead, or a part at a time. */
@@ -280,7 +296,7 @@ public final class ScanExecutor {
                         groups.size(), groups.countedValues(scan.workersFor(0)), subscription.getMaxValues());
             }
             if (subscription.getMaxGroups() > 0 && groups.size() <= subscription.getMaxGroups()) {
-                var pages = new GroupPages(fragment, scan);
+                var pages = new GroupPages(fragment, scan, header(fragment, subscription, false));
                 return new Results(fragment.results(), pages.whole(groups, subscription.getIsSigned()), !isScanned);
             }
             return results(fragment, groups, !isScanned);

@@ -26,13 +26,17 @@ public interface Source {
 
     /** The column of a block that a variable names. */
     static BlockColumn stored(Block block, Variable variable) {
+        return block.column(columnId(variable));
+    }
+
+    static int columnId(Variable variable) {
         if (Columns.isStored(variable)) {
-            return block.column(variable.id());
+            return variable.id();
         }
         if (variable.equals(Columns.KEY_HASH)) {
-            return block.keyHashes();
+            return Block.KEY_HASH;
         }
-        return variable.equals(Columns.HASH) ? block.hashes() : block.commits();
+        return variable.equals(Columns.HASH) ? Block.HASH : Block.COMMIT_TIMESTAMP;
     }
 
     int rowCount();
