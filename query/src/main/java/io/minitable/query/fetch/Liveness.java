@@ -1,5 +1,8 @@
 package io.minitable.query.fetch;
 
+import io.minitable.rpc.NoAnswerException;
+import io.minitable.core.MinitableException;
+import com.google.protobuf.MessageLite;
 import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FetchPageRequest;
@@ -64,9 +67,22 @@ final class Liveness {
             return address;
         }
 
-        /** Asks for a page. Servers and statements have time limits of their own, so the call has next to none. */
-        <Q extends com.google.protobuf.MessageLite> CompletableFuture<QueryPage> ask(
-                Method<Q, QueryPage> method, Q request) {
+        /**
+         * Asks for a page of an open query. If the connection is lost but the server lives, as when a link is cut, it asks once more. The
+         * server knows the query by its id, and goes on with it. So a call is lost only with its server.
+         */
+        <Q extends MessageLite> CompletableFuture<QueryPage> ask(long queryId, Method<Q, QueryPage> method, Q request) {
+            return call(method, request).exceptionallyCompose(failure -> {
+                if (!(MinitableException.from(failure) instanceof NoAnswerException lost && lost.mayHaveArrived())) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                return probe().thenCompose(isAlive ->
+                        isAlive && isOpen(queryId) ? call(method, request) : CompletableFuture.failedFuture(lost));
+            });
+        }
+
+        /** Servers and statements have time limits of their own, so the call has next to none. */
+        private <Q extends MessageLite> CompletableFuture<QueryPage> call(Method<Q, QueryPage> method, Q request) {
             return rpc.call(address, method, request, Duration.ofDays(1)).whenComplete((_, failure) -> {
                 if (failure == null) {
                     heard(true);
@@ -75,7 +91,7 @@ final class Liveness {
         }
 
         CompletableFuture<QueryPage> fetch(long queryId, int page) {
-            return ask(
+            return ask(queryId,
                     paging.fetch(),
                     FetchPageRequest.newBuilder()
                             .setQueryId(queryId)
@@ -90,6 +106,10 @@ final class Liveness {
                 isRenewing = true;
                 AFTER_AN_INTERVAL.execute(this::renew);
             }
+        }
+
+        private synchronized boolean isOpen(long queryId) {
+            return openQueries.contains(queryId);
         }
 
         synchronized void forget(long queryId) {
@@ -121,8 +141,7 @@ final class Liveness {
                 isProbing = true;
                 probedNanos = now;
                 unansweredNanos = OptionalLong.of(unansweredNanos.orElse(now));
-                var _ = rpc.call(address, paging.probe(), Empty.getDefaultInstance(), PROBE_LIMIT)
-                        .whenComplete((_, failure) -> probeEnded(failure == null));
+                var _ = probe().thenAccept(this::probeEnded);
             }
             return Duration.ofNanos(now - unansweredNanos.orElse(now));
         }
@@ -135,6 +154,10 @@ final class Liveness {
         /** The time since it last gave a page, to any query. */
         synchronized Duration idleness() {
             return Duration.ofNanos(System.nanoTime() - pageNanos);
+        }
+
+        private CompletableFuture<Boolean> probe() {
+            return rpc.call(address, paging.probe(), Empty.getDefaultInstance(), PROBE_LIMIT).handle((_, failure) -> failure == null);
         }
 
         private synchronized void probeEnded(boolean answered) {

@@ -30,8 +30,13 @@ final class RemoteQuery implements AutoCloseable {
     /** Starts the query, by a call that is given the query's id. */
     RemoteQuery(Liveness.Server server, Function<Long, CompletableFuture<QueryPage>> start) {
         this.server = server;
-        this.page = timed(start.apply(id));
         server.keep(id);
+        try {
+            this.page = timed(start.apply(id));
+        } catch (RuntimeException unsendable) {
+            server.forget(id);
+            throw unsendable;
+        }
     }
 
     private CompletableFuture<QueryPage> timed(CompletableFuture<QueryPage> asked) {

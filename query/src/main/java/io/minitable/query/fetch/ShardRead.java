@@ -278,7 +278,7 @@ final class ShardRead {
 
     private CompletableFuture<QueryPage> send(SampleQueryRequest message, Liveness.Server server) {
         return ShardAnswerEvent.record(
-                message, view, part.shard().getId(), server.address(), server.ask(QueryMethods.SAMPLE_QUERY, message));
+                message, view, part.shard().getId(), server.address(), server.ask(message.getQueryId(), QueryMethods.SAMPLE_QUERY, message));
     }
 
     private void note(MinitableException failure) {

@@ -68,6 +68,7 @@ class SilentReplicasTest {
     private final Semaphore probes = new Semaphore(0);
     private volatile Predicate<Asked> isHeld = _ -> false;
     private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> ended = ConcurrentHashMap.newKeySet();
     private volatile Predicate<Asked> hasTwoPages = _ -> false;
     private final CompletableFuture<Void> isFetching = new CompletableFuture<>();
     private final CompletableFuture<Void> lastPage = new CompletableFuture<>();
@@ -88,6 +89,9 @@ class SilentReplicasTest {
             }
             if (!(request instanceof SampleQueryRequest query)) {
                 probes.release(server / 2 == LATE_SHARD ? 1 : 0);
+                if (ended.contains(server)) {
+                    return CompletableFuture.failedFuture(new NoAnswerException(address, "refused", false));
+                }
                 return silent.contains(server)
                         ? new CompletableFuture<>()
                         : CompletableFuture.completedFuture((R) Empty.getDefaultInstance());
@@ -233,12 +237,29 @@ class SilentReplicasTest {
     void aQueryWhoseReplicaEndsIsSuspectOnTheOther() {
         isHeld = one -> {
             if (ofLateShard().equals(List.of(one))) {
+                ended.add(one.server);
                 one.turn.completeExceptionally(new NoAnswerException("first", "it has hung up", true));
             }
             return false;
         };
         assertThat(ask()).isEqualTo(SHARDS);
         assertThat(ofLateShard()).extracting(one -> one.request.getIsSuspect()).containsExactly(false, true);
+    }
+
+    /** A suspect runs on the slow engine, on every shard and in all its later rounds. */
+    @Test
+    void aQueryWhoseLinkIsCutGoesOnOnTheSameReplicaAndIsNoSuspect() {
+        isHeld = one -> {
+            if (ofLateShard().equals(List.of(one))) {
+                one.turn.completeExceptionally(new NoAnswerException("first", "the link is cut", true));
+            }
+            return false;
+        };
+        assertThat(ask()).isEqualTo(SHARDS);
+        List<Asked> both = ofLateShard();
+        assertThat(both).hasSize(2);
+        assertThat(both.getLast().server).isEqualTo(both.getFirst().server);
+        assertThat(both.getLast().request).isEqualTo(both.getFirst().request);
     }
 
     @Test
