@@ -1,5 +1,8 @@
 package io.minitable.query.fetch;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.memory.Claim;
@@ -71,9 +74,17 @@ public final class Cancellation {
 
     /** Blocks until one of the futures has ended, in any way, and returns true; or for the whole time. */
     public boolean awaitAny(List<? extends CompletableFuture<?>> futures, Duration time) {
-        return await(CompletableFuture.anyOf(futures.toArray(new CompletableFuture<?>[0]))
-                .handle((_, _) -> true)
-                .completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS));
+        CompletableFuture<Boolean> any = CompletableFuture.anyOf(futures.toArray(new CompletableFuture<?>[0])).handle((_, _) -> true);
+        // A timer would wake another thread, to wake this one.
+        return interruptibly(() -> any.cancel(false), () -> {
+            try {
+                return Uninterruptibles.getUninterruptibly(any, time);
+            } catch (TimeoutException _) {
+                return false;
+            } catch (ExecutionException impossible) {
+                throw new IllegalStateException(impossible);
+            }
+        });
     }
 
     /** Blocks until the claim holds so many bytes in place of those that it had. Fails with 53000 if that takes too long. */

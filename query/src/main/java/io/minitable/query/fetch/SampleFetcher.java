@@ -84,7 +84,7 @@ public final class SampleFetcher {
         tools.budget().earn(reads.size());
         try {
             reads.forEach(ShardRead::start);
-            request.stragglers().awaitBriefly(cancellation);
+            watch(reads, request.stragglers(), cancellation);
         } catch (RuntimeException failure) {
             reads.forEach(ShardRead::stop);
             throw failure;
@@ -100,7 +100,17 @@ public final class SampleFetcher {
         return answers;
     }
 
-    /** Mostly a shard has answered in one page by now, and needs no thread to watch over it. */
+    /** The query's own thread looks after all the shards, hedges included, until each has answered or one needs more than that. */
+    private static void watch(List<ShardRead> reads, Stragglers stragglers, Cancellation cancellation) {
+        for (boolean isOver = false; !isOver; ) {
+            isOver = stragglers.awaitAll(cancellation);
+            for (ShardRead read : reads) {
+                isOver |= !read.watch();
+            }
+        }
+    }
+
+    /** Mostly a shard has answered in one page by now, and needs no thread. */
     private static List<Feed> finishAll(List<ShardRead> reads, Cancellation cancellation) {
         Iterator<ShardRead> starting = reads.iterator();
         Executor threads = finish -> {

@@ -1,5 +1,7 @@
 package io.minitable.query.fetch;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Comparators;
@@ -42,11 +44,6 @@ import org.jspecify.annotations.Nullable;
  * silent, or that is late with a scan that the other shards have finished.
  */
 final class ShardRead {
-    /** The replicas are looked at this often at first, and then ever more rarely. */
-    private static final Duration FIRST_CHECKS = Duration.ofMillis(4);
-
-    private static final Duration LAST_CHECKS = Duration.ofMillis(50);
-
     /** A replica that has ignored a probe for this long gets a look-up beside it, and is asked last for what costs the other no more. */
     private static final Duration SILENT = Duration.ofMillis(10);
 
@@ -90,6 +87,7 @@ final class ShardRead {
     private @Nullable NodeRef keeper;
 
     private @Nullable RemoteQuery first;
+    private final AtomicBoolean isSettled = new AtomicBoolean();
     private long firstNodeId;
 
     /** How long the first replica took, or had taken when another answered. */
@@ -174,21 +172,42 @@ final class ShardRead {
         }
         firstNodeId = untried.element().getId();
         first = askNext();
-        var _ = first.page().whenComplete((page, failure) -> {
-            if (failure == null) {
-                request.stragglers.noteAnswer(!page.getRefreshed());
+    }
+
+    /**
+     * Looks after the replicas once, without blocking. It is false if the shard needs a thread of its own in {@link #finish}, since a
+     * replica has failed or has more pages.
+     */
+    boolean watch() {
+        Optional<RemoteQuery> winner = running.stream().filter(this::isAnswered).findFirst();
+        if (winner.isPresent()) {
+            if (running.size() > 1) {
+                timeFirst();
+                running.remove(winner.get());
+                stop();
+                running.add(winner.get());
             }
-            if (failure != null || !isComplete(page)) {
-                request.stragglers.interrupt();
-            }
-        });
+            return true;
+        } else if (running.isEmpty() || running.stream().anyMatch(each -> each.page().isDone())) {
+            return false;
+        }
+        watchReplicas();
+        return true;
     }
 
     /** Whether {@link #finish} would not block. */
     boolean hasAnswer() {
-        return first != null
-                && first.page().state() == Future.State.SUCCESS
-                && isComplete(first.page().resultNow());
+        return running.size() == 1 && isAnswered(running.getFirst());
+    }
+
+    private boolean isAnswered(RemoteQuery query) {
+        return query.page().state() == Future.State.SUCCESS && isComplete(query.page().resultNow());
+    }
+
+    private void timeFirst() {
+        if (first != null && running.contains(first)) {
+            firstNanos = first.page().isCompletedExceptionally() ? 0 : first.nanosTaken();
+        }
     }
 
     private boolean isComplete(QueryPage page) {
@@ -202,7 +221,7 @@ final class ShardRead {
                 if (running.isEmpty()) {
                     askNext();
                 } else if (running.stream().anyMatch(each -> each.page().isDone())) {
-                    firstNanos = first != null && running.contains(first) ? first.nanosTaken() : 0;
+                    timeFirst();
                     Feed answer = takeAnswer(cancellation);
                     if (answer != null) {
                         return answer;
@@ -210,7 +229,7 @@ final class ShardRead {
                 } else {
                     watchReplicas();
                     boolean _ = cancellation.awaitAny(
-                            running.stream().map(RemoteQuery::page).toList(), checkInterval());
+                            running.stream().map(RemoteQuery::page).toList(), request.stragglers.checkInterval());
                 }
             }
             throw unanswered();
@@ -232,10 +251,6 @@ final class ShardRead {
                     .typicalNanos()
                     .ifPresent(typical -> tools.slowness.note(firstNodeId, firstNanos, typical));
         }
-    }
-
-    private Duration checkInterval() {
-        return Comparators.min(Comparators.max(request.stragglers.elapsed().dividedBy(8), FIRST_CHECKS), LAST_CHECKS);
     }
 
     /** Frees the replicas of whatever they still do for it. */
@@ -273,6 +288,17 @@ final class ShardRead {
                         server.address(),
                         request.sides,
                         () -> send(message.setQueryId(id).build(), server))));
+        boolean isFirst = first == null;
+        var _ = running.getLast().page().whenComplete((page, failure) -> {
+            if (isFirst && failure == null) {
+                request.stragglers.noteAnswer(!page.getRefreshed());
+            }
+            if (failure != null || !isComplete(page)) {
+                request.stragglers.interrupt();
+            } else if (!isSettled.getAndSet(true)) {
+                request.stragglers.noteSettled();
+            }
+        });
         return running.getLast();
     }
 
@@ -416,7 +442,7 @@ final class ShardRead {
     /** The query's own results may have filled the servers, and would again in another attempt. */
     private void startOverAfterOpenResults(Cancellation cancellation) {
         while (view.work().hasOpenResults()) {
-            cancellation.pause(LAST_CHECKS);
+            cancellation.pause(Stragglers.LAST_CHECKS);
         }
         untried.addAll(part.shard().getReplicasList());
     }

@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,9 +16,15 @@ final class Stragglers {
     /** Less is the noise of a network and a scheduler. */
     private static final Duration LEAST_PATIENCE = Duration.ofMillis(10);
 
+    /** After that the replicas are looked at this often at first, and then ever more rarely. */
+    private static final Duration FIRST_CHECKS = Duration.ofMillis(4);
+
+    static final Duration LAST_CHECKS = Duration.ofMillis(50);
+
     private final long startNanos = System.nanoTime();
     private final int shardCount;
     private final AtomicInteger answered = new AtomicInteger();
+    private final AtomicInteger settled = new AtomicInteger();
     private final AtomicInteger scanned = new AtomicInteger();
     private final CompletableFuture<Boolean> all = new CompletableFuture<>();
 
@@ -35,19 +42,27 @@ final class Stragglers {
         if (count == Math.ceilDiv(shardCount, 2)) {
             halfNanos = elapsed().toNanos();
         }
-        if (count == shardCount) {
+    }
+
+    /** Call it once for each shard, when any of its replicas has answered in full. */
+    void noteSettled() {
+        if (settled.incrementAndGet() == shardCount) {
             all.complete(true);
         }
     }
 
-    /** Ends {@link #awaitBriefly} at once, since some shard needs more than to be waited for. */
+    /** Ends {@link #awaitAll} at once, since some shard needs more than to be waited for. */
     void interrupt() {
         all.complete(false);
     }
 
-    /** Blocks until all have answered, or some could be late. */
-    void awaitBriefly(Cancellation cancellation) {
-        boolean _ = all.isDone() || cancellation.awaitAny(List.of(all), LEAST_PATIENCE.minus(elapsed()));
+    /** Blocks until all are settled or it is interrupted, and then gives true; or until it is time to look at the replicas. */
+    boolean awaitAll(Cancellation cancellation) {
+        return all.isDone() || cancellation.awaitAny(List.of(all), Comparators.max(LEAST_PATIENCE.minus(elapsed()), checkInterval()));
+    }
+
+    Duration checkInterval() {
+        return Comparators.min(Comparators.max(elapsed().dividedBy(8), FIRST_CHECKS), LAST_CHECKS);
     }
 
     Duration elapsed() {
