@@ -65,6 +65,11 @@ final class BlockResult implements DerivedCache.Entry {
         return Failures.at(found.column, found.failures, wanted);
     }
 
+    boolean has(long[] wanted) {
+        Known found = known;
+        return found != null && !lacksAny(found, wanted);
+    }
+
     private static boolean lacksAny(Known found, long[] wanted) {
         long lacking = 0;
         for (int word = 0; word < wanted.length; word++) {

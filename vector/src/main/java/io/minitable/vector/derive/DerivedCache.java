@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -36,6 +37,11 @@ final class DerivedCache {
     /** The entry of a key, which is made once if there is none. Each class of key has one class of entry. */
     <E extends Entry> E get(Object key, Class<E> kind, Supplier<E> maker) {
         return kind.cast(entries.get(key, _ -> maker.get()));
+    }
+
+    @Nullable
+    Entry peek(Object key) {
+        return entries.getIfPresent(key);
     }
 
     boolean has(Object key) {
