@@ -1,5 +1,8 @@
 package io.minitable.query.execute;
 
+import io.minitable.query.fetch.SampleVersions;
+import io.minitable.query.fetch.Shards;
+import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
@@ -24,20 +27,6 @@ import java.util.function.Function;
 
 /** Fetches the reads of a plan, after computing the sides that they join. A gateway has one. */
 final class PlanReader {
-    /** Every write that stays raises the latest commit timestamp, and deletes alone lower the count. */
-    private static final Fragment VERSION = new Fragment(
-            List.of(),
-            List.of(),
-            List.of(),
-            true,
-            List.of(
-                    new PartialAggregate(PartialAggregate.Function.COUNT, List.of(), null),
-                    new PartialAggregate(PartialAggregate.Function.MAX, List.of(Columns.COMMIT_TIMESTAMP), null),
-                    // A forced tablet may have gone back to older versions.
-                    new PartialAggregate(PartialAggregate.Function.SUM, List.of(Columns.COMMIT_TIMESTAMP), null)),
-            List.of(),
-            null);
-
     private final Engines engines;
     private final KeptSides kept;
     private final long maxSideBytes;
@@ -56,9 +45,10 @@ final class PlanReader {
             JoinedPlan plan,
             PreparedQuery query,
             SourceReader.Reading source,
+            Supplier<Shards> shards,
             Function<Read, Feed> fetcher,
             Cancellation cancellation) {
-        var versions = new Versions(source, fetcher);
+        var versions = new Versions(source, shards);
         Consumer<Function<Sides, Map<String, Broadcast>>> feeder = dimensions -> {
             try (var reads = new ReadAhead(fetcher, cancellation);
                     var room = new SideRoom(maxSideBytes, engines.spools().memory())) {
@@ -78,7 +68,7 @@ final class PlanReader {
         feeder.accept(sides -> kept.rows(plan, versions, sides::compute, cancellation));
     }
 
-    private record Versions(SourceReader.Reading source, Function<Read, Feed> fetcher) implements KeptSides.Versions {
+    private record Versions(SourceReader.Reading source, Supplier<Shards> shards) implements KeptSides.Versions {
         @Override
         public boolean isSourceCurrent() {
             return source.isCurrent();
@@ -91,14 +81,7 @@ final class PlanReader {
 
         @Override
         public Object ofSample(Table.Stored table) {
-            List<Object> shards = new ArrayList<>();
-            try (Feed feed = fetcher.apply(new Read.Partial(
-                    "version", table, Rate.WHOLE, List.of(KeyRange.ALL), VERSION, Read.Enough.ALL, null))) {
-                for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
-                    chunk.rows().forEach(row -> shards.add(Arrays.asList(row)));
-                }
-            }
-            return shards;
+            return SampleVersions.of(table, shards.get());
         }
     }
 }

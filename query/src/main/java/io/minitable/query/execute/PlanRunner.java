@@ -159,6 +159,7 @@ final class PlanRunner {
                     plan,
                     query,
                     reading,
+                    () -> samples.shards(requireNonNull(view), context.cancellation()),
                     read -> fetch(read, query, view, reading, context),
                     context.cancellation());
             reading.requireAsAtWatermark();

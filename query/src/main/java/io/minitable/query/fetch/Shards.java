@@ -38,8 +38,13 @@ public interface Shards {
 
     /** The plain rows of all the shards. */
     default Feed rowsOf(Read.Partial read) {
+        return askAll(read, Subscription.getDefaultInstance());
+    }
+
+    /** The answers of all the shards, one after another. */
+    default Feed askAll(Read.Partial read, Subscription subscription) {
         NavigableMap<Integer, Subscription> all = new TreeMap<>();
-        partsOf(read).forEach(_ -> all.put(all.size(), Subscription.getDefaultInstance()));
+        partsOf(read).forEach(_ -> all.put(all.size(), subscription));
         return Feed.of(ask(read, all, List.of()));
     }
 }
