@@ -171,7 +171,7 @@ def main() -> None:
     parser.add_argument("--server-cores", type=int, default=4, help="for each of four sample servers")
     parser.add_argument("--heap", default="12g")
     parser.add_argument("--gateway-heap", default="20g", help="of the gateway that merges by itself")
-    parser.add_argument("--exchange-values", type=int, default=1_000_000)
+    parser.add_argument("--exchange-values", type=int, default=8_000_000)
     parser.add_argument("--timeout", type=int, default=40, help="seconds for a panel")
     parser.add_argument("--base-port", type=int, default=7400)
     options = parser.parse_args()

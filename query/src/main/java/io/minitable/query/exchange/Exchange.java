@@ -21,8 +21,11 @@ import java.util.List;
  * shards give up early if it is large. So a small one pays nothing. Any thread may use it.
  */
 public final class Exchange {
-    /** A gateway merges as many values in about the time that it takes to have owners do so. */
-    private static final int DEFAULT_VALUES = 1_000_000;
+    /**
+     * A gateway merges a value in about 40 ns, so these in a third of a second. Owners take about as long for any read, in three more
+     * rounds, and make each of its refreshes twice as slow: see journal/exchange.md.
+     */
+    private static final int DEFAULT_VALUES = 8_000_000;
 
     /** One shard may have more than an even share of a small read. */
     private static final int MOST_SHARES = 8;
@@ -44,7 +47,7 @@ public final class Exchange {
 
     /** The rows of the read, as {@link Rounds#fetch} gives them. Those of a large read are {@link LargeGroups}. */
     public Feed fetch(Read.Partial read, long sampleRows, Rounds rounds, ClusterVersion version) {
-        if (sampleRows < leastValues / 2 || !Gate.EXCHANGE.isOpenAt(version) || !canPartition(read)) {
+        if (sampleRows < leastValues / QueryMethods.VALUES_FOR_A_GROUP || !Gate.EXCHANGE.isOpenAt(version) || !canPartition(read)) {
             return rounds.fetch(read, sampleRows);
         }
         if (!layouts.knows(read)) {

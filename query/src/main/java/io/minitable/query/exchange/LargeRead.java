@@ -1,5 +1,6 @@
 package io.minitable.query.exchange;
 
+import io.minitable.rpc.methods.QueryMethods;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.MinitableException;
 import io.minitable.planner.Gathering;
@@ -30,7 +31,7 @@ record LargeRead(
      * A partition takes up to this many times the least size. Each further one costs every shard a pass over its rows in a build, and over
      * its changes in every refresh, so they are few and large: see journal/exchange.md.
      */
-    private static final int SHARES = 4;
+    private static final int SHARES = 2;
 
     private static final int MOST_BY_VALUE = 8;
 
@@ -69,7 +70,7 @@ record LargeRead(
                 : DistinctState.allOf(read, wanted).stream()
                         .map(state -> state.in(read.fragment(), wanted))
                         .toList();
-        long enoughGroups = MOST_BY_KEY * SHARES * leastValues / BucketSample.inAll(0) / shardCount() + EVEN_GROUPS;
+        long enoughGroups = 2 * MOST_BY_KEY * SHARES * leastValues / QueryMethods.VALUES_FOR_A_GROUP / BucketSample.inAll(0) / shardCount() + EVEN_GROUPS;
         var bucket = BucketSample.of(
                 read.with(read.fragment().withAggregates(states)),
                 by,
@@ -77,7 +78,7 @@ record LargeRead(
                 rounds.shards(),
                 _ -> {});
         long values = bucket.groups() < (long) EVEN_GROUPS * shardCount() ? 0 : bucket.values();
-        return new Layouts.Size(BucketSample.inAll(2 * bucket.groups() + values), 0);
+        return new Layouts.Size(BucketSample.inAll(QueryMethods.VALUES_FOR_A_GROUP * bucket.groups() + values), 0);
     }
 
     /** All the groups. Owners count the distinct values of those states that have many. */

@@ -39,7 +39,7 @@ final class Layouts {
     /**
      * The size of a read, as one bucket shows it.
      *
-     * @param values about how many counted values all the shards together would send. A group counts as two
+     * @param values about how many counted values all the shards together would send. A group counts as several
      * @param groups at least how many groups it has
      */
     record Size(long values, int groups) {

@@ -68,5 +68,8 @@ public final class QueryMethods {
     /** A shard's groups are more than its gateway wants to be sent. The gateway looks for another way, so no user sees this. */
     public static final SqlState TOO_MANY_VALUES = new SqlState("53M03");
 
+    /** In such a count a group weighs as much as these values, which cost a gateway as much to merge and to finish. */
+    public static final int VALUES_FOR_A_GROUP = 16;
+
     private QueryMethods() {}
 }

@@ -29,7 +29,7 @@ final class GroupLimit {
 
     /** Fails if a subscriber does not want so many groups and counted values. */
     static void requireWanted(long groups, long values, long maxValues) {
-        if (maxValues > 0 && 2 * groups + values > maxValues) {
+        if (maxValues > 0 && QueryMethods.VALUES_FOR_A_GROUP * groups + values > maxValues) {
             throw QueryMethods.TOO_MANY_VALUES.error("a shard has more groups or values than its gateway wants");
         }
     }
