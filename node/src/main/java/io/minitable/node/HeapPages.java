@@ -1,5 +1,9 @@
 package io.minitable.node;
 
+import io.minitable.vector.heap.Heap;
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.primitives.Longs;
 import com.google.common.base.Stopwatch;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
@@ -14,17 +18,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the system supply the pages of ZGC's heap before any thread needs them, and keeps the collector within those that are ready.
+ * Has the system supply the pages of ZGC's heap before any thread needs them, and keeps the collector within few of them.
  *
  * <p>ZGC's heap is a file in memory, which grows under one lock. A virtual machine can take over two seconds for a gigabyte, and every
  * thread that needs a new page waits meanwhile. With {@code -Xms} a heap of 14 GB would put off the node's start for half a minute
  * instead. Reading the file supplies the same pages without that lock, and changes none.
+ *
+ * <p>Left alone, ZGC would walk through the whole heap before it collects, and use each page once in minutes. A host takes such idle pages
+ * back, and every allocation then waits for it. So the collector aims at little more than what is alive. A burst may still use the rest.
  */
 final class HeapPages {
     private static final Logger LOG = LoggerFactory.getLogger(HeapPages.class);
     private static final long STEP_BYTES = 64 << 20;
 
-    /** ZGC plans to finish a collection just as this part of the heap is full. The rest takes the bursts that it did not foresee. */
+    /** The garbage that may gather is this, and half of what is alive. Dashboards fill it every 10 to 20 s. */
+    private static final long LEAST_ROOM_BYTES = 1 << 30;
+
+    private static final Duration BETWEEN_AIMS = Duration.ofMillis(500);
+
+    /** ZGC plans to finish a collection before this part of the heap is full. The rest takes the bursts that it did not foresee. */
     private static final double PLANNED_SHARE = 0.75;
 
     private HeapPages() {}
@@ -32,7 +44,13 @@ final class HeapPages {
     /** Does nothing unless the JVM has the options in {@code bin/jvm/own-machine.options}. */
     static void prepareInBackground() {
         if (Boolean.getBoolean("minitable.heap.prepare")) {
-            Thread.ofPlatform().name("minitable-heap-pages").daemon().start(HeapPages::prepare);
+            Thread.ofPlatform().name("minitable-heap-pages").daemon().start(() -> {
+                prepare();
+                while (true) {
+                    aimWithin(Long.MAX_VALUE);
+                    Uninterruptibles.sleepUninterruptibly(BETWEEN_AIMS);
+                }
+            });
         }
     }
 
@@ -40,7 +58,7 @@ final class HeapPages {
         Stopwatch time = Stopwatch.createStarted();
         try (FileChannel heap = FileChannel.open(heapFile())) {
             for (long ready = Runtime.getRuntime().totalMemory(); ready < heap.size(); ready += STEP_BYTES) {
-                stayWithin(ready);
+                aimWithin(ready);
                 try (Arena arena = Arena.ofConfined()) {
                     heap.map(FileChannel.MapMode.READ_ONLY, ready, Math.min(STEP_BYTES, heap.size() - ready), arena)
                             .load();
@@ -49,13 +67,11 @@ final class HeapPages {
             LOG.info("The heap's {} MB are ready, after {}", heap.size() >> 20, time);
         } catch (IOException failure) {
             LOG.info("The heap will grow as it is needed: {}", failure.toString());
-        } finally {
-            stayWithin(Long.MAX_VALUE);
         }
     }
 
-    private static void stayWithin(long readyBytes) {
-        long bytes = Math.min(readyBytes, (long)
+    private static void aimWithin(long readyBytes) {
+        long bytes = Longs.min(readyBytes, Heap.survivingBytes() * 3 / 2 + LEAST_ROOM_BYTES, (long)
                 (PLANNED_SHARE * (double) Runtime.getRuntime().maxMemory()));
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(bytes));

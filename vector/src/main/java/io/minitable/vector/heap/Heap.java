@@ -9,7 +9,14 @@ public final class Heap {
     /** Smaller arrays are made at once, so that loops over batches pay nothing. */
     private static final int LEAST_CLAIM_BYTES = 2 << 10;
 
+    private static final HeapGauge GAUGE = new HeapGauge.OfProcess();
+
     private Heap() {}
+
+    /** About what the collector has found alive. */
+    public static long survivingBytes() {
+        return GAUGE.oldBytes();
+    }
 
     /** For memory that a library takes, or that lies in many small objects. */
     public static void claim(long bytes) {
