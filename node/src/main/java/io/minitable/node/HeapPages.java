@@ -1,11 +1,10 @@
 package io.minitable.node;
 
-import io.minitable.vector.heap.Heap;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.primitives.Longs;
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.minitable.vector.heap.Heap;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
@@ -14,6 +13,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

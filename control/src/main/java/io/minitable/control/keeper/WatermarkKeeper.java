@@ -4,15 +4,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
-import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
-import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
-import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.SampleStatusReply;
@@ -37,7 +34,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 
 /** Raises watermarks as reports come in, with one command in flight at a time, and serves them. */
 public final class WatermarkKeeper implements ControlPlugin {

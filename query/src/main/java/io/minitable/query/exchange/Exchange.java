@@ -47,7 +47,9 @@ public final class Exchange {
 
     /** The rows of the read, as {@link Rounds#fetch} gives them. Those of a large read are {@link LargeGroups}. */
     public Feed fetch(Read.Partial read, long sampleRows, Rounds rounds, ClusterVersion version) {
-        if (sampleRows < leastValues / QueryMethods.VALUES_FOR_A_GROUP || !Gate.EXCHANGE.isOpenAt(version) || !canPartition(read)) {
+        if (sampleRows < leastValues / QueryMethods.VALUES_FOR_A_GROUP
+                || !Gate.EXCHANGE.isOpenAt(version)
+                || !canPartition(read)) {
             return rounds.fetch(read, sampleRows);
         }
         if (!layouts.knows(read)) {

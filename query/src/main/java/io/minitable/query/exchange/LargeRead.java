@@ -1,12 +1,12 @@
 package io.minitable.query.exchange;
 
-import io.minitable.rpc.methods.QueryMethods;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.MinitableException;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Read;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Rounds;
+import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar;
@@ -70,7 +70,14 @@ record LargeRead(
                 : DistinctState.allOf(read, wanted).stream()
                         .map(state -> state.in(read.fragment(), wanted))
                         .toList();
-        long enoughGroups = 2 * MOST_BY_KEY * SHARES * leastValues / QueryMethods.VALUES_FOR_A_GROUP / BucketSample.inAll(0) / shardCount() + EVEN_GROUPS;
+        long enoughGroups = 2
+                        * MOST_BY_KEY
+                        * SHARES
+                        * leastValues
+                        / QueryMethods.VALUES_FOR_A_GROUP
+                        / BucketSample.inAll(0)
+                        / shardCount()
+                + EVEN_GROUPS;
         var bucket = BucketSample.of(
                 read.with(read.fragment().withAggregates(states)),
                 by,

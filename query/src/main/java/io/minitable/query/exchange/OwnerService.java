@@ -173,10 +173,7 @@ public final class OwnerService {
 
     private SampleView viewOf(SampleQueryRequest request, Catalog catalog, ShardWork work) {
         var watermarks = WatermarkReply.newBuilder();
-        watermarks
-                .addTablesBuilder()
-                .setTableId(request.getTableId())
-                .setWatermark(request.getWatermark());
+        watermarks.addTablesBuilder().setTableId(request.getTableId()).setWatermark(request.getWatermark());
         return new SampleView(
                 new WatermarkReading(watermarks.build(), catalog, cluster.clock(), cluster.nearNodeIds()),
                 request.getWatermark(),

@@ -1,29 +1,21 @@
 package io.minitable.query.execute;
 
-import io.minitable.query.fetch.SampleVersions;
-import io.minitable.query.fetch.Shards;
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.core.KeyRange;
-import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Read;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.SampleVersions;
+import io.minitable.query.fetch.Shards;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.sql.fragment.Broadcast;
-import io.minitable.sql.fragment.Columns;
-import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Table;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Fetches the reads of a plan, after computing the sides that they join. A gateway has one. */
 final class PlanReader {

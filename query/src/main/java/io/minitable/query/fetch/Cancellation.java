@@ -1,7 +1,5 @@
 package io.minitable.query.fetch;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Futures;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,8 @@ public final class Cancellation {
 
     /** Blocks until one of the futures has ended, in any way, and returns true; or for the whole time. */
     public boolean awaitAny(List<? extends CompletableFuture<?>> futures, Duration time) {
-        CompletableFuture<Boolean> any = CompletableFuture.anyOf(futures.toArray(new CompletableFuture<?>[0])).handle((_, _) -> true);
+        CompletableFuture<Boolean> any = CompletableFuture.anyOf(futures.toArray(new CompletableFuture<?>[0]))
+                .handle((_, _) -> true);
         // A timer would wake another thread, to wake this one.
         return interruptibly(() -> any.cancel(false), () -> {
             try {

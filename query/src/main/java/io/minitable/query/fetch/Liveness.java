@@ -1,14 +1,14 @@
 package io.minitable.query.fetch;
 
-import io.minitable.rpc.NoAnswerException;
-import io.minitable.core.MinitableException;
 import com.google.protobuf.MessageLite;
+import io.minitable.core.MinitableException;
 import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.QueryLeases;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
 import java.time.Duration;
@@ -91,7 +91,8 @@ final class Liveness {
         }
 
         CompletableFuture<QueryPage> fetch(long queryId, int page) {
-            return ask(queryId,
+            return ask(
+                    queryId,
                     paging.fetch(),
                     FetchPageRequest.newBuilder()
                             .setQueryId(queryId)
@@ -157,7 +158,8 @@ final class Liveness {
         }
 
         private CompletableFuture<Boolean> probe() {
-            return rpc.call(address, paging.probe(), Empty.getDefaultInstance(), PROBE_LIMIT).handle((_, failure) -> failure == null);
+            return rpc.call(address, paging.probe(), Empty.getDefaultInstance(), PROBE_LIMIT)
+                    .handle((_, failure) -> failure == null);
         }
 
         private synchronized void probeEnded(boolean answered) {

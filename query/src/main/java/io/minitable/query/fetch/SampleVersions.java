@@ -36,7 +36,8 @@ public final class SampleVersions {
 
     /** While two answers are equal, so are the rows. */
     public static Object of(Table.Stored table, Shards shards) {
-        var read = new Read.Partial("version", table, Rate.WHOLE, List.of(KeyRange.ALL), COMMITS, Read.Enough.ALL, null);
+        var read =
+                new Read.Partial("version", table, Rate.WHOLE, List.of(KeyRange.ALL), COMMITS, Read.Enough.ALL, null);
         Subscription wanted = shards.giveDifferences()
                 ? Subscription.newBuilder()
                         .setMaxGroups(1)
@@ -48,7 +49,8 @@ public final class SampleVersions {
         List<Object> version = new ArrayList<>();
         try (Feed feed = shards.askAll(read, wanted)) {
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
-                if (chunk instanceof Feed.Chunk.Encoded encoded && encoded.batch().hasChanges()) {
+                if (chunk instanceof Feed.Chunk.Encoded encoded
+                        && encoded.batch().hasChanges()) {
                     version.add(encoded.batch().getChanges().getDigest());
                 } else {
                     chunk.rows().forEach(row -> version.add(Arrays.asList(row)));

@@ -1,10 +1,7 @@
 package io.minitable.query.fetch;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -27,10 +24,12 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -188,7 +187,8 @@ final class ShardRead {
                 running.add(winner.get());
             }
             return true;
-        } else if (running.isEmpty() || running.stream().anyMatch(each -> each.page().isDone())) {
+        } else if (running.isEmpty()
+                || running.stream().anyMatch(each -> each.page().isDone())) {
             return false;
         }
         watchReplicas();
@@ -201,7 +201,8 @@ final class ShardRead {
     }
 
     private boolean isAnswered(RemoteQuery query) {
-        return query.page().state() == Future.State.SUCCESS && isComplete(query.page().resultNow());
+        return query.page().state() == Future.State.SUCCESS
+                && isComplete(query.page().resultNow());
     }
 
     private void timeFirst() {
@@ -304,7 +305,11 @@ final class ShardRead {
 
     private CompletableFuture<QueryPage> send(SampleQueryRequest message, Liveness.Server server) {
         return ShardAnswerEvent.record(
-                message, view, part.shard().getId(), server.address(), server.ask(message.getQueryId(), QueryMethods.SAMPLE_QUERY, message));
+                message,
+                view,
+                part.shard().getId(),
+                server.address(),
+                server.ask(message.getQueryId(), QueryMethods.SAMPLE_QUERY, message));
     }
 
     private void note(MinitableException failure) {

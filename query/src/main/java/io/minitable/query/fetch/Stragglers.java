@@ -58,7 +58,9 @@ final class Stragglers {
 
     /** Blocks until all are settled or it is interrupted, and then gives true; or until it is time to look at the replicas. */
     boolean awaitAll(Cancellation cancellation) {
-        return all.isDone() || cancellation.awaitAny(List.of(all), Comparators.max(LEAST_PATIENCE.minus(elapsed()), checkInterval()));
+        return all.isDone()
+                || cancellation.awaitAny(
+                        List.of(all), Comparators.max(LEAST_PATIENCE.minus(elapsed()), checkInterval()));
     }
 
     Duration checkInterval() {

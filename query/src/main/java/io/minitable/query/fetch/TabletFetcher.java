@@ -255,7 +255,7 @@ final class TabletFetcher {
         Liveness.Server server = servers.of(address);
         return new RemoteQuery(
                 server,
-                id -> server.ask(id,
-                        QueryMethods.TABLET_QUERY, request.setQueryId(id).build()));
+                id -> server.ask(
+                        id, QueryMethods.TABLET_QUERY, request.setQueryId(id).build()));
     }
 }

@@ -1,11 +1,11 @@
 package io.minitable.query.gather;
 
-import io.minitable.protocol.GroupChanges;
-import io.minitable.core.KeyRange;
-import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
+import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
@@ -51,7 +51,14 @@ final class Replies implements AutoCloseable {
                 var first = (Feed.Chunk.Encoded) requireNonNull(feed.next());
                 boolean isRows = !first.batch().hasChanges();
                 GroupChanges header = first.batch().getChanges();
-                replies.put(senders.next(), new Reply(isRows, isRows || header.getIsWhole(), header.getDigest(), header.getBaselineDigest(), feed.givingBack(first)));
+                replies.put(
+                        senders.next(),
+                        new Reply(
+                                isRows,
+                                isRows || header.getIsWhole(),
+                                header.getDigest(),
+                                header.getBaselineDigest(),
+                                feed.givingBack(first)));
             }
         } catch (RuntimeException failure) {
             feeds.forEach(Feed::close);
@@ -64,7 +71,10 @@ final class Replies implements AutoCloseable {
     }
 
     ImmutableMap<KeyRange, Long> digestsOf(List<KeyRange> parts) {
-        return IntStream.range(0, parts.size()).boxed().collect(ImmutableMap.toImmutableMap(parts::get, shard -> of(shard).digest()));
+        return IntStream.range(0, parts.size())
+                .boxed()
+                .collect(ImmutableMap.toImmutableMap(
+                        parts::get, shard -> of(shard).digest()));
     }
 
     boolean has(Predicate<Reply> test) {

@@ -8,7 +8,6 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.vector.standing.MergedGroups;
 import io.minitable.vector.standing.Resolution;
 import io.minitable.vector.standing.SummaryColumns;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;

@@ -1,7 +1,5 @@
 package io.minitable.query.gather;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -34,8 +32,9 @@ import io.minitable.vector.standing.MergedGroups;
 import io.minitable.vector.standing.RowsAsChanges;
 import io.minitable.vector.standing.SummaryColumns;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -247,7 +246,10 @@ final class Visit implements AutoCloseable {
 
     /** Asks some shards for the difference from the copy's version, or for everything if it has none. */
     private void ask(Replies replies, IntStream numbers, Copy copy, Fragment fragment, int maxGroups) {
-        var subscription = Subscription.newBuilder().setMaxGroups(maxGroups).setIsSigned(copy.groups.isSigned()).setWantsDigests(shards.giveDifferences());
+        var subscription = Subscription.newBuilder()
+                .setMaxGroups(maxGroups)
+                .setIsSigned(copy.groups.isSigned())
+                .setWantsDigests(shards.giveDifferences());
         Fetch known = copy.latest;
         if (known == null || !shards.giveDifferences()) {
             replies.ask(numbers, _ -> subscription.build(), List.of());

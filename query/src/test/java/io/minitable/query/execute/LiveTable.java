@@ -1,9 +1,6 @@
 package io.minitable.query.execute;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
-import java.util.Collections;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -29,8 +26,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -40,6 +39,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A table of clicks in blocks, which keeps every version. Each write has the next timestamp, from 1. */
 final class LiveTable {
@@ -138,7 +138,9 @@ final class LiveTable {
         BandBlocks.Entry entry = blocks.get(old.block);
         long[] hidden = Bitmaps.none(entry.block().rowCount());
         Bitmaps.set(hidden, old.row);
-        blocks.set(old.block, new BandBlocks.Entry(entry.block(), entry.visibility().without(hidden)));
+        blocks.set(
+                old.block,
+                new BandBlocks.Entry(entry.block(), entry.visibility().without(hidden)));
         if (column != null) {
             List<Object> row = new ArrayList<>(old.values);
             row.set(Iterables.indexOf(schema.columns(), each -> each.name().equals(column)), value);
@@ -203,8 +205,7 @@ final class LiveTable {
 
     /** As a replica sees it that has forgotten the changes up to its floor. */
     ShardView view(KeyRange keys, Rate rate, long at, long floor) {
-        var band = new BandBlocks(
-                origin, now, HashBand.ALL, Math.min(at, floor), List.copyOf(blocks));
+        var band = new BandBlocks(origin, now, HashBand.ALL, Math.min(at, floor), List.copyOf(blocks));
         var scope = new ShardView.Scope(keys, rate.lastHash(), Math.max(now, at));
         return new ShardView(columns.schema(), scope, List.of(band), () -> {})
                 .rewoundTo(at)

@@ -1,11 +1,8 @@
 package io.minitable.query.execute;
 
-import static org.junit.jupiter.params.provider.Arguments.arguments;
-import org.junit.jupiter.params.provider.Arguments;
-import java.math.BigDecimal;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.collect.Range;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -31,6 +28,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.types.SqlType;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,8 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,6 +53,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -174,8 +173,7 @@ class StandingResultsTest {
         for (int step = 0; step < 20; step++) {
             churn(random.nextInt(8) == 0 ? 1_500 : random.nextInt(30));
             disturb(random);
-            shards.watermark =
-                    Math.max(1, shards.table.now() - random.nextInt(3));
+            shards.watermark = Math.max(1, shards.table.now() - random.nextInt(3));
             for (String panel : panels) {
                 Gateway gateway = gateways.get(random.nextInt(5) / 2);
                 String sql = RandomPanels.at(panel, 120L * step - random.nextInt(200));

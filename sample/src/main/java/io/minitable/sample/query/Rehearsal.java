@@ -116,7 +116,8 @@ final class Rehearsal {
                 for (int number = 0; number < panels.getFirst().size(); number++) {
                     Fragment panel = panels.get(round % 2).get(number);
                     var subscription = Subscription.newBuilder()
-                            .setMaxGroups(Integer.MAX_VALUE).setWantsDigests(true)
+                            .setMaxGroups(Integer.MAX_VALUE)
+                            .setWantsDigests(true)
                             .setIsSigned(panel.aggregates().stream().allMatch(PartialAggregate::isAdditive));
                     try (ShardSession session = engines.session();
                             ScanExecutor.Query query =

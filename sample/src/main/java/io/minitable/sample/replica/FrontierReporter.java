@@ -1,6 +1,5 @@
 package io.minitable.sample.replica;
 
-import io.minitable.core.Gate;
 import io.minitable.protocol.BandReport;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
@@ -47,7 +46,6 @@ final class FrontierReporter {
     /** Whether gateways had better ask the other replicas, whatever the frontiers are. */
     private final BooleanSupplier isSlowToRead;
 
-    private final Cluster cluster;
     private final ClusterClock clock;
     private final LagMeter lag;
     private final ServedBounds served = new ServedBounds();
@@ -71,7 +69,6 @@ final class FrontierReporter {
         this.replicas = replicas;
         this.appetite = appetite;
         this.isSlowToRead = isSlowToRead;
-        this.cluster = cluster;
         this.clock = cluster.clock();
         this.lag = new LagMeter(environment.meters(), "applied");
     }

@@ -1,17 +1,5 @@
 package io.minitable.sample.query;
 
-import io.minitable.core.SqlState;
-import java.lang.foreign.Arena;
-import io.minitable.vector.parallel.Workers;
-import io.minitable.vector.block.RowDigests;
-import io.minitable.vector.block.ShardView;
-import io.minitable.vector.block.Bitmaps;
-import io.minitable.vector.block.Visibility;
-import io.minitable.vector.block.Block;
-import io.minitable.vector.block.RowEncoder;
-import io.minitable.vector.block.BandBlocks;
-import io.minitable.vector.block.Memory;
-import io.minitable.vector.block.ShardColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.CellSet;
@@ -23,6 +11,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.duckdb.Engine;
 import io.minitable.duckdb.EngineSession;
@@ -42,8 +31,19 @@ import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.types.batch.RowBatches;
+import io.minitable.vector.block.BandBlocks;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.Memory;
+import io.minitable.vector.block.RowDigests;
+import io.minitable.vector.block.RowEncoder;
+import io.minitable.vector.block.ShardColumns;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.block.Visibility;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.PageCodec;
+import io.minitable.vector.parallel.Workers;
+import java.lang.foreign.Arena;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
@@ -184,7 +184,8 @@ final class TestReplica implements AutoCloseable {
                 new ShardView.Scope(KeyRange.ALL, HashBand.ALL.last(), at),
                 List.of(new BandBlocks(0, 0, HashBand.ALL, at, blocks)),
                 () -> {});
-        try (ShardView view = shard.view(new ShardView.Scope(keys, rate.lastHash(), at), pin(rate).bandIds(), _ -> {})) {
+        try (ShardView view = shard.view(
+                new ShardView.Scope(keys, rate.lastHash(), at), pin(rate).bandIds(), _ -> {})) {
             for (int column = Block.KEY_HASH; column < source.schema().columns().size(); column++) {
                 assertThat(digests.of(view, List.of(column), at, Workers.ALONE))
                         .as("column %s of %s of %s at %s", column, rate, keys, at)

@@ -1,7 +1,5 @@
 package io.minitable.vector.block;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static io.minitable.vector.block.Bytes.INT;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;

@@ -123,6 +123,7 @@ public final class Visibility {
     }
 
     /** Whether no fold or snapshot lies between the two. The deaths of one then begin with all those of the other. */
+    @SuppressWarnings("ReferenceEquality")
     boolean keepsTheSameAs(Visibility other) {
         return kept == other.kept;
     }

@@ -1,11 +1,11 @@
 package io.minitable.vector.derive;
 
-import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** All that a server has derived, up to a number of bytes. What is used least goes first. Any thread may use it. */
 final class DerivedCache {

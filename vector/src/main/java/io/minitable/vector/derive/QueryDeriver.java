@@ -162,7 +162,9 @@ public final class QueryDeriver implements Deriver, QuerySession {
             return passing(derivation, inputs, source, wanted);
         }
         var key = new BlockResult.Key(derivation.id, source.id());
-        if (derivation.isInPlace && ROWS_FOR_A_PASSING_ONE * Bitmaps.count(wanted) < source.rowCount() && !isKept(key, wanted)) {
+        if (derivation.isInPlace
+                && ROWS_FOR_A_PASSING_ONE * Bitmaps.count(wanted) < source.rowCount()
+                && !isKept(key, wanted)) {
             return passing(derivation, inputs, source, wanted);
         }
         BlockResult result = cache.get(

@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.block.RowDigests;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -17,6 +16,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
+import io.minitable.vector.block.RowDigests;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
 import io.minitable.vector.parallel.Workers;
@@ -101,7 +101,8 @@ final class Scan {
     <U> void forEachApart(List<U> units, BiConsumer<U, Scan> work) {
         Consumer<U> worker = unit -> {
             long startNanos = System.nanoTime();
-            memory.apart(own -> work.accept(unit, new Scan(pool, indexes, digests, room, requester, deriver, own, checkpoint)));
+            memory.apart(own ->
+                    work.accept(unit, new Scan(pool, indexes, digests, room, requester, deriver, own, checkpoint)));
             spentNanos.add(System.nanoTime() - startNanos);
         };
         pool.run(requester, units, worker, () -> worker);
@@ -157,7 +158,8 @@ final class Scan {
 
     /** The digest of the rows at a timestamp, with the columns that a fragment reads. */
     long digest(Fragment fragment, ShardView view, long at) {
-        List<Integer> columns = fragment.columnsRead().stream().map(Source::columnId).toList();
+        List<Integer> columns =
+                fragment.columnsRead().stream().map(Source::columnId).toList();
         return digests.of(view, columns.isEmpty() ? List.of(Block.KEY_HASH) : columns, at, workersFor(0));
     }
 

@@ -1,11 +1,10 @@
 package io.minitable.vector.scan;
 
-import io.minitable.protocol.GroupChanges;
-import io.minitable.vector.block.RowDigests;
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;
 import io.minitable.scheduling.Requester;
@@ -15,6 +14,7 @@ import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.function.Scalars;
 import io.minitable.types.value.PgType;
+import io.minitable.vector.block.RowDigests;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
 import io.minitable.vector.heap.Claimant;
@@ -226,7 +226,8 @@ public final class ScanExecutor {
             if (subscription.getWantsDigests()) {
                 header.setDigest(scan.digest(fragment, view, view.scope().at()));
                 if (isDifference) {
-                    header.setBaselineDigest(scan.digest(fragment, view, subscription.getBaseline().getWatermark()));
+                    header.setBaselineDigest(scan.digest(
+                            fragment, view, subscription.getBaseline().getWatermark()));
                 }
             }
             return header;
