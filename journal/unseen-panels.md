@@ -106,3 +106,37 @@ watermark, from the 100% sample under churn, and none was wrong. Estimates from 
 
 The others over 1.5 were `recent_errors` (2.0, 1.6), and once each `startup_heatmap`, `review_count`, `failure_rate` and
 `startup_percentiles`. The last two had short windows, on which the gateway's 4 to 9 ms are about all that DuckDB needs.
+
+## A grocery chain
+
+`bench/grocery-sales` is a log of till lines with two dimensions, and 40 panels in eight styles. It was written from the users' manual alone, without sight of the query code,
+of this journal or of another folder's panels. Data and panels are synthetic and model-written. They were tried only on PostgreSQL before this run, and none was changed afterwards.
+
+### Its first run, as it was
+
+Commit d74b7a4f, once, on 16 cores of their own of a 32-core AMD EPYC virtual machine. That is half of two real shards' rows and cores. Rates are true, and 300 analysts asked while 1,000 rows changed in a second.
+The windows end at the top of the key, so **one shard has nearly all the rows that panels read:** up to 10 million, on 4 cores.
+
+```sh
+CORPUS=bench/grocery-sales SAMPLE_CORES=4 STAGES='first steady verify' bench/dashboards --rows 20000000
+```
+
+| at 1% | misses, of all rates | age p50; p99 | dashboard p99 | refused as biased |
+| --- | --- | --- | --- | --- |
+| target | none | p99 of 100 ms | 250 ms | 5% |
+| steady, two minutes | none of 6,010 | 31; **173 ms** | **502 ms** | 16 of 2,010 |
+| the first minute | none of 3,000 | 55; 1,098 ms | **16.1 s**, against 1 s | 10 of 1,000 |
+
+**Both targets for p99 are missed.** Over all three rates 7% were refused, mostly distinct counts on the small samples. All 16 refusals at 1% were `cashier_discounts`, whose cashiers are equal but for noise.
+In a warm-up, `share_of_store` failed at 0.01% with a division by zero. Its divisor is a store's sales less its returns, and has no `nullif`.
+
+| the slowest panels at 1%, steady | kind | median; longest, ms |
+| --- | --- | --- |
+| `what_the_best_members_buy` | A sample filtered by its own top 100 of 800,000 groups | 198; 2,638 |
+| `department_reach` | Distinct counts by a dimension, over that of all rows | 24; 416 |
+| `top_with_others` | A distinct count beside a top few | 39; 338 |
+| `members_last_28_days` | A rolling distinct count | 36; 283 |
+| `best_sellers`, `top_members`, `pareto_of_articles` | Top lists of 6,000 to 800,000 groups | 17 to 34; 240 to 264 |
+| `above_category_mean` | Rows against their group's mean | 91; 224 |
+
+With heaps of 2.5 GB, on crowded cores, the first of these got no answer in 60 s.
