@@ -1,6 +1,7 @@
 package io.minitable.sample.store;
 
 import io.minitable.vector.block.Dictionaries;
+import io.minitable.vector.block.RowDigests;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -71,7 +72,17 @@ final class Upkeep {
                 worked = true;
             }
         }
-        return worked;
+        return worked || digestOne();
+    }
+
+    private boolean digestOne() {
+        Optional<Part> next = bands.stream()
+                .filter(band -> !band.isFilling() && !band.isBehind())
+                .flatMap(band -> band.state().parts().stream())
+                .filter(part -> RowDigests.isUnprepared(part.block()))
+                .findFirst();
+        next.ifPresent(part -> RowDigests.prepare(part.block(), part.visibility));
+        return next.isPresent();
     }
 
     private boolean verifyOne() {

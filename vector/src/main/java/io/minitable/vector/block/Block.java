@@ -71,6 +71,7 @@ public final class Block {
     private final List<Integer> dictionaryNumbers;
     private final AtomicReferenceArray<@Nullable BlockColumn> columns;
     private final Map<RowDigests.Column, BlockDigest> digests = new ConcurrentHashMap<>();
+    private volatile boolean isDigested;
 
     /** Reads and checks the footer. A column is checked when it is used. */
     public Block(MemorySegment bytes, ShardColumns shard) {
@@ -203,7 +204,15 @@ public final class Block {
     }
 
     BlockDigest digest(RowDigests.Column column) {
-        return digests.computeIfAbsent(column, _ -> new BlockDigest(this, column));
+        return digests.computeIfAbsent(column, _ -> new BlockDigest(this, column, KeyRange.ALL));
+    }
+
+    boolean isDigested() {
+        return isDigested;
+    }
+
+    void noteDigested() {
+        isDigested = true;
     }
 
     boolean hasSiteHashes() {
@@ -262,7 +271,15 @@ public final class Block {
 
     /** Clears the rows of other keys in a bitmap. */
     public void keepKeys(long[] bitmap, KeyRange keys) {
-        Bitmaps.keepBetween(bitmap, rowsBefore(keys.start()), keys.hasEnd() ? rowsBefore(keys.end()) : rowCount());
+        Bitmaps.keepBetween(bitmap, firstRowOf(keys), endRowOf(keys));
+    }
+
+    int firstRowOf(KeyRange keys) {
+        return rowsBefore(keys.start());
+    }
+
+    int endRowOf(KeyRange keys) {
+        return keys.hasEnd() ? rowsBefore(keys.end()) : rowCount();
     }
 
     private int rowsBefore(Key key) {

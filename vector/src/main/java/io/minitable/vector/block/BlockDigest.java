@@ -1,16 +1,22 @@
 package io.minitable.vector.block;
 
+import io.minitable.core.KeyRange;
 import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of the {@linkplain CellHashes hashes} of one column over a block's visible rows, at any timestamp after its last commit. Each
+ * The sum of the {@linkplain CellHashes hashes} of one column over a block's visible rows of some keys, at any timestamp after its last commit. Each
  * row is hashed when the sum is first wanted, and again when it has died. Any thread may use it.
  */
 final class BlockDigest {
+    /** With the deaths of two minutes, and a bitmap that its block no longer has. */
+    static final int TYPICAL_BYTES = 8 << 10;
+
     private final Block block;
     private final RowDigests.Column column;
+    private final int fromRow;
+    private final int toRow;
     private volatile @Nullable Sums latest;
 
     /**
@@ -25,7 +31,9 @@ final class BlockDigest {
         }
     }
 
-    BlockDigest(Block block, RowDigests.Column column) {
+    BlockDigest(Block block, RowDigests.Column column, KeyRange keys) {
+        this.fromRow = block.firstRowOf(keys);
+        this.toRow = block.endRowOf(keys);
         this.block = block;
         this.column = column;
     }
@@ -70,11 +78,15 @@ final class BlockDigest {
         int first = count;
         int[] rows = Heap.ints(hashes.length - first);
         Arrays.setAll(rows, i -> next.deadRow(first + i));
-        System.arraycopy(CellHashes.of(block, column, rows), 0, hashes, first, rows.length);
+        long[] added = CellHashes.of(block, column, rows);
+        for (int i = 0; i < rows.length; i++) {
+            hashes[first + i] = fromRow <= rows[i] && rows[i] < toRow ? added[i] : 0;
+        }
         return hashes;
     }
 
     private long sumOver(long[] rows) {
+        Bitmaps.keepBetween(rows, fromRow, toRow);
         return sumOf(CellHashes.of(block, column, Bitmaps.rows(rows)));
     }
 

@@ -1,7 +1,8 @@
 package io.minitable.vector.block;
 
+import io.minitable.core.Cells;
+import io.minitable.core.ColumnType;
 import io.minitable.vector.heap.Heap;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class CellHashes {
 
     private final Block block;
     private final RowDigests.Column column;
+    private final boolean isNumeric;
     private final long[] cells;
     private final long[] keys;
     private final CRC32C checksum = new CRC32C();
@@ -28,6 +30,7 @@ final class CellHashes {
     private CellHashes(Block block, RowDigests.Column column, int rowCount) {
         this.block = block;
         this.column = column;
+        this.isNumeric = block.type(column.id()).kind() == ColumnType.Kind.NUMERIC;
         this.cells = new long[Math.min(rowCount, BATCH_ROWS)];
         this.keys = new long[cells.length];
         this.entries = Heap.longs(
@@ -85,12 +88,12 @@ final class CellHashes {
         }
     }
 
-    /** A cell of eight bytes stands for itself, since a wide numeric is such a cell in one block and an integer in another. */
+    /** A numeric that fits stands for itself, since it is a cell in one block and an integer in another. */
     private long numberOf(BytesColumn strings, int row) {
         cell = cell == null ? strings.reader() : cell;
         cell.seek(row);
-        if (cell.length() == Long.BYTES) {
-            return ByteBuffer.wrap(cell.bytes()).getLong(cell.offset());
+        if (isNumeric && cell.length() <= Long.BYTES) {
+            return Cells.readLong(cell.bytes(), cell.offset(), cell.length());
         }
         checksum.reset();
         checksum.update(cell.bytes(), cell.offset(), cell.length());

@@ -1,7 +1,7 @@
 package io.minitable.vector.block;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.minitable.core.KeyRange;
 import io.minitable.vector.parallel.Workers;
 import java.time.Duration;
@@ -18,23 +18,49 @@ import java.util.function.LongSupplier;
  * read once. After that a digest costs an addition for each change since its timestamp. Any thread may use it.
  */
 public final class RowDigests {
-    /** The hashes of all the rows of the few blocks that lie only partly within a view: at the ends of its keys, and in its last minutes. */
-    private final Cache<BlockColumnId, long[]> rowHashes;
+    /** A block with more rows is worth a thread, and worth keeping sums for a range of its keys. */
+    private static final int MANY_ROWS = 4096;
+
+    /** The hashes of all the rows of the few blocks that were written around a timestamp, or are short and lie partly outside the keys. */
+    private final Cache<Cells, long[]> rowHashes;
+
+    /** Of the long blocks that lie partly outside a view's keys. Those of the others are kept with the block. */
+    private final Cache<Cells, BlockDigest> ofRanges;
 
     /** A column of the rows whose unsigned {@link Block#HASH} is at most {@code lastHash}. */
     record Column(int id, long lastHash) {
         static final long ALL_HASHES = -1;
     }
 
-    private record BlockColumnId(long blockId, Column column) {}
+    private record Cells(long blockId, Column column, KeyRange keys) {}
 
     public RowDigests(long cacheBytes) {
-        this.rowHashes = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
+        this.rowHashes = Caffeine.newBuilder()
+                .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
-                .weigher((BlockColumnId _, long[] hashes) -> 100 + Long.BYTES * hashes.length)
+                .weigher((Cells _, long[] hashes) -> 100 + Long.BYTES * hashes.length)
                 .expireAfterAccess(Duration.ofMinutes(1))
                 .build();
+        this.ofRanges = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumSize(cacheBytes / BlockDigest.TYPICAL_BYTES)
+                .expireAfterAccess(Duration.ofMinutes(5))
+                .build();
+    }
+
+    /** Whether {@link #prepare} would spare queries much. */
+    public static boolean isUnprepared(Block block) {
+        return block.rowCount() > Block.MAX_ROWS / 4 && !block.isDigested();
+    }
+
+    /** Reads all the columns of a block, so that no query has to read one for its digest alone. */
+    public static void prepare(Block block, Visibility visibility) {
+        Visibility withoutDeaths = Visibility.of(visibility.kept());
+        for (int id = Block.KEY_HASH; id < block.storedColumns(); id++) {
+            BlockDigest sums = block.digest(new Column(id, Column.ALL_HASHES));
+            long _ = sums.isCold() ? sums.at(withoutDeaths, 0) : 0;
+        }
+        block.noteDigested();
     }
 
     /** As of a timestamp whose rows the view's blocks have, which may be earlier or later than its own. */
@@ -48,17 +74,25 @@ public final class RowDigests {
                     columnIds.stream().map(id -> new Column(id, lastHash)).toList();
             for (BandBlocks.Entry entry : band.entries()) {
                 Block block = entry.block();
-                if (block.lastCommit() <= at && keys.contains(block.firstKey()) && keys.contains(block.lastKey())) {
-                    for (Column column : columns) {
-                        BlockDigest sums = block.digest(column);
-                        if (sums.isCold() && block.rowCount() > Block.FENCE_ROWS) {
-                            cold.add(() -> sums.at(entry.visibility(), at));
-                        } else {
-                            digest += sums.at(entry.visibility(), at);
-                        }
-                    }
-                } else if (block.firstCommit() <= at && block.mayHold(keys)) {
+                if (block.firstCommit() > at || !block.mayHold(keys)) {
+                    continue;
+                }
+                boolean isInside = keys.contains(block.firstKey()) && keys.contains(block.lastKey());
+                boolean isLong = block.rowCount() > MANY_ROWS;
+                if (block.lastCommit() > at || (!isInside && !isLong)) {
                     digest += sumOver(block, Bitmaps.rows(view.rowsAt(at, band, entry)), columns);
+                    continue;
+                }
+                for (Column column : columns) {
+                    BlockDigest sums = isInside
+                            ? block.digest(column)
+                            : ofRanges.get(
+                                    new Cells(block.id(), column, keys), _ -> new BlockDigest(block, column, keys));
+                    if (isLong && sums.isCold()) {
+                        cold.add(() -> sums.at(entry.visibility(), at));
+                    } else {
+                        digest += sums.at(entry.visibility(), at);
+                    }
                 }
             }
         }
@@ -70,14 +104,14 @@ public final class RowDigests {
     private long sumOver(Block block, int[] rows, List<Column> columns) {
         long sum = 0;
         for (Column column : columns) {
-            var id = new BlockColumnId(block.id(), column);
-            long[] hashes = rowHashes.getIfPresent(id);
-            if (hashes == null && rows.length < block.rowCount() / 16) {
+            var cells = new Cells(block.id(), column, KeyRange.ALL);
+            long[] hashes = rowHashes.getIfPresent(cells);
+            if (hashes == null && rows.length <= block.rowCount() / 8) {
                 sum += BlockDigest.sumOf(CellHashes.of(block, column, rows));
                 continue;
             } else if (hashes == null) {
                 hashes = CellHashes.of(block, column, Bitmaps.rows(Bitmaps.all(block.rowCount())));
-                rowHashes.put(id, hashes);
+                rowHashes.put(cells, hashes);
             }
             for (int row : rows) {
                 sum += hashes[row];

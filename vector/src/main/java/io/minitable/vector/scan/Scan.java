@@ -24,9 +24,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -51,6 +54,11 @@ final class Scan {
     private final MemoryBudget.Account memory;
     private volatile Runnable checkpoint;
     private long maxValues;
+
+    /** Of the query's one view. */
+    private final Map<Digested, Long> digestsTaken = new HashMap<>();
+
+    private record Digested(Set<Integer> columns, long at) {}
 
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
     Scan(
@@ -160,7 +168,9 @@ final class Scan {
     long digest(Fragment fragment, ShardView view, long at) {
         List<Integer> columns =
                 fragment.columnsRead().stream().map(Source::columnId).toList();
-        return digests.of(view, columns.isEmpty() ? List.of(Block.KEY_HASH) : columns, at, workersFor(0));
+        return digestsTaken.computeIfAbsent(
+                new Digested(Set.copyOf(columns), at),
+                _ -> digests.of(view, columns.isEmpty() ? List.of(Block.KEY_HASH) : columns, at, workersFor(0)));
     }
 
     TimeIndexes indexes() {
