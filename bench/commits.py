@@ -20,6 +20,8 @@ WRITERS = 20
 PANEL_PAUSE_SECONDS = 0.01
 BODY = "abcdefghij" * 10
 AFTERMATH_SECONDS = 5
+LOADERS = 120
+CROWDED_TABLETS = 160
 
 
 @dataclass
@@ -60,8 +62,8 @@ def timed_millis(work: Callable[[], object]) -> float:
     return (time.monotonic() - start) * 1e3
 
 
-def create(setup: Setup, sql: psycopg.Connection) -> None:
-    splits = ",".join(str(setup.teams * tablet) for tablet in range(1, TABLETS))
+def create(setup: Setup, sql: psycopg.Connection, tablets: int = TABLETS) -> None:
+    splits = ",".join(str(setup.rows * tablet // tablets) for tablet in range(1, tablets))
     sql.execute("DROP TABLE IF EXISTS docs")
     columns = "id bigint PRIMARY KEY, team bigint, version bigint, body text"
     sql.execute(f"CREATE TABLE docs ({columns}) WITH (tablet_splits = '{{{splits}}}')".encode())
@@ -235,8 +237,36 @@ def large(setup: Setup, sql: psycopg.Connection) -> None:
             require(found == (count, 2, 2), f"{rows} has {found}")
 
 
+def crowd(setup: Setup, sql: psycopg.Connection) -> None:
+    """No two loads share a key, and each of their batches has rows for every tablet."""
+    create(setup, sql, CROWDED_TABLETS)
+    loads = LOADERS * setup.rounds
+
+    def copy(team: int) -> float | str:
+        keys = list(range(team, setup.rows, loads))
+        random.shuffle(keys)
+        text = "".join(f"{key}\t{team}\t1\t{BODY}\n" for key in keys)
+        start = time.monotonic()
+        try:
+            with setup.connect() as own, own.cursor().copy("COPY docs FROM STDIN") as stream:
+                stream.write(text)
+        except psycopg.Error as error:
+            return f"{error.sqlstate} {error.diag.message_primary}"
+        return (time.monotonic() - start) * 1e3
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(LOADERS) as pool:
+        results = list(pool.map(copy, range(loads)))
+    failures = [result for result in results if isinstance(result, str)]
+    require(not failures, f"{len(failures)} of {loads} loads failed in {time.monotonic() - start:.0f} s: {failures[:5]}")
+    print(f"{loads} loads took {time.monotonic() - start:.1f} s  each {spread(results)}", flush=True)
+    found = sql.execute("SELECT count(*), count(DISTINCT (team, _commit_ts)) FROM docs").fetchone()
+    require(found == (setup.rows, loads), f"the loads left {found}")
+    print(f"all rows were in place after {time.monotonic() - start:.1f} s", flush=True)
+
+
 def main() -> None:
-    stages = {"latency": latency, "stream": stream, "large": large}
+    stages = {"latency": latency, "stream": stream, "large": large, "crowd": crowd}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("address")
     parser.add_argument("--rate", default="1%")

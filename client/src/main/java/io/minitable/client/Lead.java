@@ -26,10 +26,12 @@ final class Lead {
     /**
      * The lead for a commit of this size. It is doubled for each time that the commit has been too slow, and so many times more. Each attempt
      * costs several syncs, so where those are slow it leaps to what the last ones would have needed.
+     *
+     * @param neededMicros what the commit's own renewals have shown of its servers, or 0
      */
-    long micros(int parts, long writes, CommitHistory history, int doublings) {
+    long micros(int parts, long writes, long neededMicros, CommitHistory history, int doublings) {
         long slackMicros = Math.min(MAX_SLACK_MICROS, MICROS_A_PART * parts + MICROS_A_WRITE * writes);
-        long doubled = (usualMicros() + slackMicros) << Math.min(history.misses() + doublings, 16);
+        long doubled = (Math.max(usualMicros(), neededMicros) + slackMicros) << Math.min(history.misses() + doublings, 16);
         return Math.min(MAX_MICROS, Math.max(doubled, 2 * history.slowNanos() / 1_000));
     }
 

@@ -293,12 +293,23 @@ final class StageDelivery {
                 return;
             }
         }
+        if (locks.stream().allMatch(this::isBeingDiscarded)) {
+            coordinator
+                    .loop()
+                    .schedule(LONGEST_LOCK_PAUSE, () -> route(newRequest(request.table, request.indexes, request.lockWait)));
+            return;
+        }
         Backoff wait =
                 request.lockWait == null ? new Backoff(coordinator.loop(), coordinator.timeout()) : request.lockWait;
         if (!wait.retry(() -> route(newRequest(request.table, request.indexes, wait)), LONGEST_LOCK_PAUSE)) {
             done.completeExceptionally(Refusals.lockedTooLong(
                     write(request.indexes.get(locks.getFirst().getIndex())).key()));
         }
+    }
+
+    /** Whether the lock is left of an earlier attempt. Discarding that takes as long as it has rows, and ends if the tablet goes on answering. */
+    private boolean isBeingDiscarded(LockedKey lock) {
+        return lock.getDecided() && lock.getCommit().getHigh() == parts.id.getHigh();
     }
 
     /** The attempts of one commit share the high half of their ids, so one waits for what is left of the last. */

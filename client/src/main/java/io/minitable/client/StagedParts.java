@@ -14,6 +14,7 @@ import io.minitable.rpc.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,10 +35,15 @@ final class StagedParts {
     static final CommitOutcome ABORTED =
             CommitOutcome.newBuilder().setKind(CommitOutcome.Kind.ABORTED).build();
 
-    /** A part lapses after three seconds of silence. */
+    /** A part that is in another's way lapses after three seconds in which its server has no word of the commit. */
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
 
+    private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(3);
+
     final CommitId id;
+
+    /** A hold and its decision take two round trips, within two thirds of the lead. */
+    private static final int ROUND_TRIPS_A_LEAD = 4;
 
     private final Coordinator coordinator;
     private final Map<Place, Part> parts = new LinkedHashMap<>();
@@ -45,6 +51,10 @@ final class StagedParts {
     @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
     private final Set<CompletableFuture<?>> waiting = new LinkedHashSet<>();
 
+    /** By server, the lead that its latest renewal has shown to be needed. */
+    private final Map<String, Long> neededLeadMicros = new HashMap<>();
+
+    private long renewalCount;
     private Tally tally = Tally.NONE;
     private long writesGiven;
     private @Nullable TableWrite home;
@@ -60,9 +70,18 @@ final class StagedParts {
         long stagedKeys;
         boolean isRenewing;
 
+        /** The number of its latest renewal among those of the commit. */
+        long renewal;
+
         Part(CommitSteps steps, KeyRange keys) {
             this.steps = steps;
             this.keys = keys;
+        }
+
+        /** Empty if it is not known. */
+        String server() {
+            Routes.Route route = steps.routes().find(keys.start());
+            return route == null ? "" : route.target().getAddress();
         }
 
         long tableId() {
@@ -121,26 +140,41 @@ final class StagedParts {
         part.stagedKeys += count;
         tally = tally.plus(count, hashSum, state.getPartMadeAt());
         if (renewals == null) {
-            renewals = coordinator
-                    .loop()
-                    .every(RENEWAL_INTERVAL, () -> List.copyOf(parts.values()).forEach(this::renew));
+            renewals = coordinator.loop().every(RENEWAL_INTERVAL, this::renewAtEachServer);
         }
     }
 
-    /** Each part by itself, so that a silent tablet lets no other lapse. A loss would show at the hold, but that may be minutes away. */
-    private void renew(Part part) {
-        if (part.isRenewing) {
-            return;
+    /**
+     * One renewal keeps all the parts on its server. The parts take turns, so that each finds its new leader, or shows that it is lost. That
+     * would show at the hold, but it may be minutes away.
+     */
+    private void renewAtEachServer() {
+        Map<String, Part> due = new LinkedHashMap<>();
+        for (Part part : parts.values()) {
+            if (!part.isRenewing) {
+                due.merge(part.server(), part, (one, other) -> one.renewal <= other.renewal ? one : other);
+            }
         }
+        due.forEach(this::renew);
+    }
+
+    private void renew(String server, Part part) {
         part.isRenewing = true;
+        part.renewal = ++renewalCount;
         long expected = part.stagedKeys;
+        long sentNanos = coordinator.loop().nanoTime();
         CommitStep step = newStep().setRenew(Empty.getDefaultInstance()).build();
-        part.steps.over(part.keys, step, Attempts.PATIENCE).whenComplete((states, silence) -> {
+        part.steps.over(part.keys, step, RENEWAL_TIMEOUT).whenComplete((states, silence) -> {
             part.isRenewing = false;
-            if (silence == null
-                    && states.stream().mapToLong(CommitState::getStagedKeys).sum() < expected) {
+            if (silence != null) {
+                return;
+            }
+            if (states.stream().mapToLong(CommitState::getStagedKeys).sum() < expected) {
                 giveUp(RestartCommitException.lostRows());
             }
+            // The time that it took to find another leader says nothing of the next round trip.
+            long micros = server.equals(part.server()) ? (coordinator.loop().nanoTime() - sentNanos) / 1_000 : 0;
+            neededLeadMicros.put(server, ROUND_TRIPS_A_LEAD * micros + states.getFirst().getLeastLeadMicros());
         });
     }
 
@@ -155,7 +189,8 @@ final class StagedParts {
     }
 
     long leadMicros(CommitHistory history, int doublings) {
-        return coordinator.lead().micros(parts.size(), writesGiven, history, doublings);
+        long neededMicros = neededLeadMicros.values().stream().reduce(0L, Math::max);
+        return coordinator.lead().micros(parts.size(), writesGiven, neededMicros, history, doublings);
     }
 
     Tally tally() {

@@ -45,12 +45,17 @@ class PartUpkeepTest {
     private final CommitRequests commit = cluster.commit(0);
 
     @Test
-    void aPartLapsesUnlessItIsRenewedOrHeld() {
+    void aPartThatIsInTheWayLapsesUnlessItIsRenewedOrHeld() {
         CommitRequests renewed = cluster.commit(0);
         CommitRequests held = cluster.commit(0);
         cluster.stage(commit.stage(put(0, "a")));
         cluster.stage(renewed.stage(put(1, "a")));
         cluster.stage(held.stageAndHold(put(2, "a")));
+
+        for (int key = 0; key < 3; key++) {
+            List<Mutation> rival = List.of(put(key, "b"));
+            assertFails(() -> cluster.write(rival), SqlState.OVERLOADED);
+        }
 
         for (int i = 0; i < 5; i++) {
             cluster.world.runFor(Duration.ofSeconds(1));
@@ -59,6 +64,15 @@ class PartUpkeepTest {
 
         assertThat(cluster.write(List.of(put(0, "b")))).hasSize(1);
         assertFails(() -> cluster.write(List.of(put(2, "b"))), SqlState.OVERLOADED);
+    }
+
+    @Test
+    void aPartThatIsInNobodysWayLapsesAfterHalfAMinute() {
+        cluster.stage(commit.stage(put(0, "a")));
+
+        cluster.world.runFor(Duration.ofSeconds(31));
+
+        assertThat(cluster.write(List.of(put(0, "b")))).hasSize(1);
     }
 
     @Test

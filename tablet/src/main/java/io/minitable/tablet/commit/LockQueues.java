@@ -193,7 +193,7 @@ public final class LockQueues {
 
         private @Nullable LockedKey obstacleAt(int index, Waiter waiter, Replica replica) {
             Key key = waiter.keys.get(index);
-            CommitPart owner = replica.tablet().parts().locking(key);
+            CommitPart owner = replica.tablet().parts().contest(key, waiter.stage.getCommit());
             if (owner != null && owner.id().equals(waiter.stage.getCommit())) {
                 return null;
             }

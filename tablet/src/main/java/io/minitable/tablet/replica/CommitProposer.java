@@ -50,6 +50,10 @@ final class CommitProposer {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
     private static final int CHECKS_TO_LAPSE = 12;
+
+    /** For a part that is in nobody's way. Overload makes live coordinators silent too, and staging again would add to it. */
+    private static final int CHECKS_TO_LAPSE_UNWANTED = 120;
+
     private static final Duration RETRY = Duration.ofMillis(50);
 
     /** A timestamp that is further ahead is from a tablet that has overrun the clock, and is not waited for. */
@@ -79,6 +83,7 @@ final class CommitProposer {
     /** For each staged part, the checks since its coordinator was last heard. */
     private Map<CommitId, Integer> silences = new HashMap<>();
 
+    private long checkedMark;
     private Loop.@Nullable Timer drainTimer;
     private boolean proposesSoon;
     private boolean checksSoon;
@@ -97,7 +102,7 @@ final class CommitProposer {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " cannot log a commit's step just now"));
         }
-        hear(step.getCommit());
+        replicas.heardCommits().hear(step.getCommit());
         var next = new Waiting(
                 Commits.Step.newBuilder()
                         .setKey(key.toByteString())
@@ -130,11 +135,6 @@ final class CommitProposer {
                 .build();
     }
 
-    /** Keeps the commit's part from lapsing for a while. */
-    void hear(CommitId commit) {
-        silences.remove(commit);
-    }
-
     /** Call it when the parts or the leader have changed. It does not call back into the group. */
     void review() {
         if (!parts.isEmpty() && replica.leading()) {
@@ -149,10 +149,13 @@ final class CommitProposer {
             loop.schedule(CHECK_INTERVAL, () -> {
                 checksSoon = false;
                 Map<CommitId, Integer> counted = new HashMap<>();
+                HeardCommits heard = replicas.heardCommits();
                 parts.all().stream()
                         .filter(part -> part.state() == CommitPart.State.STAGED && replica.leading())
+                        .filter(part -> !heard.wasHeardAfter(part.id(), checkedMark))
                         .forEach(part -> counted.put(part.id(), silences.getOrDefault(part.id(), 0) + 1));
                 silences = counted;
+                checkedMark = heard.mark();
                 review();
             });
         }
@@ -194,7 +197,8 @@ final class CommitProposer {
 
     private void addLapses(Commits.Builder work) {
         for (CommitPart part : parts.all()) {
-            if (silences.getOrDefault(part.id(), 0) > CHECKS_TO_LAPSE) {
+            if (silences.getOrDefault(part.id(), 0) >= (part.isWanted() ? CHECKS_TO_LAPSE : CHECKS_TO_LAPSE_UNWANTED)
+                    && !replicas.heardCommits().wasHeardAfter(part.id(), checkedMark)) {
                 silences.remove(part.id());
                 work.addLapsed(part.id()).addDrains(part.id());
             }

@@ -104,7 +104,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         if (request.hasStage()) {
-            commits.hear(request.getStage().getCommit());
+            replicas.heardCommits().hear(request.getStage().getCommit());
         }
         proposer.write(request, result);
         return result;
@@ -116,10 +116,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
      */
     public CompletableFuture<CommitState> step(Key key, CommitStep step) {
         if (step.hasRenew()) {
-            commits.hear(step.getCommit());
+            replicas.heardCommits().hear(step.getCommit());
             long now = Math.max(last(), clock.lowerBoundMicros());
             return CompletableFuture.completedFuture(tablet.parts()
                     .state(step.getCommit(), tablet.record().getKeys(), now)
+                    .setLeastLeadMicros(proposer.delay().leastLeadMicros())
                     .build());
         }
         if (!replicas.mayServe(this)) {

@@ -71,6 +71,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final ProposalTurns turns;
     private final Worker sender;
     private final DrainTurns drainTurns;
+    private final HeardCommits heardCommits = new HeardCommits();
     private final int drainBytes;
     private final PartTimes partTimes;
     private final Pins pins;
@@ -214,6 +215,10 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     PartTimes partTimes() {
         return partTimes;
+    }
+
+    HeardCommits heardCommits() {
+        return heardCommits;
     }
 
     DrainTurns drainTurns() {

@@ -36,6 +36,7 @@ public final class CommitPart {
     private PartRecord record;
     private PartKeys captured;
     private PartKeys others;
+    private boolean isWanted;
 
     CommitPart(PartRecord record, LockPages.Account pages) {
         this.pages = pages;
@@ -114,6 +115,15 @@ public final class CommitPart {
     /** Whether some of its rows are in place, so that a reader would see half of it. */
     public boolean isDraining() {
         return record.getDraining();
+    }
+
+    /** Whether this replica has seen it in another's way. That is no part of the replicated state. */
+    public boolean isWanted() {
+        return isWanted;
+    }
+
+    void noteWanted() {
+        isWanted = true;
     }
 
     /** Whether it has the key, and has not drained it. */

@@ -7,6 +7,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.UnfinishedWrites;
@@ -163,7 +164,7 @@ final class EntryWrites {
         }
         if (!parts.isEmpty() && !write.getParksLockedKeys() && !write.hasSweptKeys()) {
             for (int i = 0; i < keys.size(); i++) {
-                if (parts.locking(keys.get(i)) != null
+                if (isLocked(keys.get(i))
                         && !earlier.containsKey(write.getMutations(i).getPosition())) {
                     return new WriteResult.Refused(SqlState.OVERLOADED.error(
                             "row (" + keys.get(i) + ") is locked by a commit", "Nothing was written. Try again."));
@@ -190,7 +191,7 @@ final class EntryWrites {
                 result = resultOf(mutation.getRefusal());
             } else if (result == null && hasReadEnough()) {
                 break;
-            } else if (result == null && parts.locking(keys.get(i)) != null) {
+            } else if (result == null && isLocked(keys.get(i))) {
                 // A sweep passes over the row, as over one that was changed since it was read.
                 result = write.hasSweptKeys() ? 0 : LOCKED;
             } else if (result == null && mutation.getKind() == Mutation.Kind.CHECK) {
@@ -235,6 +236,10 @@ final class EntryWrites {
         last = timestamp;
         retries.remember(write, results, last);
         return new WriteResult.Committed(results);
+    }
+
+    private boolean isLocked(Key key) {
+        return parts.contest(key, CommitId.getDefaultInstance()) != null;
     }
 
     /** Whether it comes after a mutation of its key that met a lock, and will be sent again. Any other result would break that chain. */

@@ -73,6 +73,15 @@ public final class Parts {
         return byId.isEmpty() ? null : locks.find(key.hash(), part -> part.locks(key));
     }
 
+    /** The same, for a write that wants the key. A part of another commit than the given one is then {@linkplain CommitPart#isWanted wanted}. */
+    public @Nullable CommitPart contest(Key key, CommitId own) {
+        CommitPart owner = locking(key);
+        if (owner != null && !owner.id().equals(own)) {
+            owner.noteWanted();
+        }
+        return owner;
+    }
+
     /** Whether one is held or committed, so that its rows may yet go into place. */
     public boolean hasPromises() {
         return byId.values().stream().anyMatch(part -> part.earliest() != Long.MAX_VALUE);

@@ -67,7 +67,7 @@ final class Staging {
         if (earlier != null && earlier.state() != CommitPart.State.STAGED) {
             return repeat(earlier, keys);
         }
-        List<LockedKey> locked = lockedByOthers(earlier, keys);
+        List<LockedKey> locked = lockedByOthers(stage.getCommit(), keys);
         if (!locked.isEmpty()) {
             return new WriteResult.Staged(
                     List.of(), locked, state(stage.getCommit()).build());
@@ -130,7 +130,7 @@ final class Staging {
         }
         boolean hasAllRoom = writes.hasReadNothing();
         long timestamp = writes.takeTimestamp(write);
-        List<LockedKey> locked = lockedByOthers(null, keys);
+        List<LockedKey> locked = lockedByOthers(CommitId.getDefaultInstance(), keys);
         List<Tested> tests = new ArrayList<>(keys.size());
         for (int i = 0; i < keys.size() && locked.isEmpty(); i++) {
             if (writes.hasReadEnough()) {
@@ -191,11 +191,11 @@ final class Staging {
                 : new Tested(STAGED, new Change(key, hash, timestamp, before, after));
     }
 
-    private List<LockedKey> lockedByOthers(@Nullable CommitPart own, List<Key> keys) {
+    private List<LockedKey> lockedByOthers(CommitId own, List<Key> keys) {
         List<LockedKey> locked = new ArrayList<>();
         for (int i = 0; i < keys.size(); i++) {
-            CommitPart rival = parts.locking(keys.get(i));
-            if (rival != null && !rival.equals(own)) {
+            CommitPart rival = parts.contest(keys.get(i), own);
+            if (rival != null && !rival.id().equals(own)) {
                 locked.add(LockedKey.newBuilder()
                         .setIndex(i)
                         .setCommit(rival.id())
