@@ -19,13 +19,14 @@ import java.util.function.LongSupplier;
  * begin behind minutes of others' rows. It waits here instead, in order, where it can still be refused or cancelled with nothing
  * written. Any thread may call.
  *
- * <p>A table's <em>window</em> is what it has written in the last few seconds. A statement begins once those that are sending hold less.
+ * <p>A table's <em>window</em> is what it has written in about the last second. A statement begins once those that are sending hold less.
+ * So rows queue at the tablets for under a second, and so do the ticks and the steps of commits behind them.
  *
  * <p>Statements that wait for a tablet keep their memory. So one user's writes to one table take no more of it than they leave free.
  */
 public final class SendWindows {
-    private static final long LEAST_WINDOW_BYTES = 32 << 20;
-    private static final long HALF_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long LEAST_WINDOW_BYTES = 16 << 20;
+    private static final long HALF_LIFE_NANOS = Duration.ofMillis(500).toNanos();
 
     /**
      * A statement is probably waiting for a tablet that is down if the table has answered nothing for this long, or has answered rows that were
@@ -130,17 +131,24 @@ public final class SendWindows {
             return begun.isDone();
         }
 
-        /** Blocks until the statement may begin. Fails with 53000 if that takes too long. */
+        /** Blocks until the statement may begin. Fails with 53000 if the table takes no rows for long. A line that moves is no fault, however long. */
         public void await(Cancellation cancellation) {
             long startNanos = nanoTime.getAsLong();
             while (!hasBegun() && !cancellation.awaitAny(List.of(begun), CHECK_INTERVAL)) {
-                if (nanoTime.getAsLong() - startNanos > WAIT_LIMIT.toNanos()) {
+                if (hasWaitedInVain(startNanos)) {
                     throw SqlState.OVERLOADED.error(
-                            "the table is taking writes too slowly: this statement has waited %d s for others to finish"
+                            "the table has taken no large write for %d s, and this statement waits for others to finish"
                                     .formatted(WAIT_LIMIT.toSeconds()),
                             "Try again later, or write from fewer sessions.");
                 }
                 admit(window);
+            }
+        }
+
+        boolean hasWaitedInVain(long startNanos) {
+            synchronized (SendWindows.this) {
+                long nowNanos = nanoTime.getAsLong();
+                return Math.min(nowNanos - startNanos, nowNanos - window.answeredNanos) > WAIT_LIMIT.toNanos();
             }
         }
 

@@ -23,7 +23,7 @@ class SendWindowsTest {
     @Test
     void aSlowTableTakesItsCrowdInOrderAFewAtATimeAndHoldsUpNoOther() {
         for (int ended = 0; ended < 100; ended++) {
-            assertThat(begun()).isEqualTo(32 + ended);
+            assertThat(begun()).isEqualTo(16 + ended);
             nanos += Duration.ofSeconds(1).toNanos();
             crowd.get(ended).wrote(MEGABYTE);
             crowd.get(ended).close();
@@ -49,6 +49,19 @@ class SendWindowsTest {
     }
 
     @Test
+    void aStatementWaitsInLineForAsLongAsTheTableTakesRows() {
+        long startNanos = nanos;
+        for (int second = 0; second < 200; second++) {
+            nanos += Duration.ofSeconds(1).toNanos();
+            crowd.getFirst().wrote(1);
+        }
+        assertThat(crowd.getLast().hasWaitedInVain(startNanos)).isFalse();
+
+        nanos += Duration.ofSeconds(91).toNanos();
+        assertThat(crowd.getLast().hasWaitedInVain(startNanos)).isTrue();
+    }
+
+    @Test
     void aFastTableSoonTakesAll() {
         crowd.forEach(place -> place.wrote(MEGABYTE));
 
@@ -60,10 +73,10 @@ class SendWindowsTest {
         nanos += Duration.ofSeconds(20).toNanos();
         crowd.getLast().close();
 
-        assertThat(begun()).isEqualTo(64);
+        assertThat(begun()).isEqualTo(32);
 
-        crowd.get(32).wrote(MEGABYTE);
-        crowd.get(32).close();
-        assertThat(begun()).isEqualTo(65);
+        crowd.get(16).wrote(MEGABYTE);
+        crowd.get(16).close();
+        assertThat(begun()).isEqualTo(33);
     }
 }

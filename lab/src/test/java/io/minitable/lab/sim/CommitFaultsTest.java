@@ -198,7 +198,7 @@ class CommitFaultsTest {
         CommitAttempt attempt = app.client.beginCommit();
         world.await(attempt.stage(puts(app.plain, 1, SPREAD)));
         scene.network.hold(packet -> app.sent(packet, StepCase.RENEW));
-        scene.runMillis(5_000);
+        scene.assertUnlocked(PLAIN, SPREAD);
 
         CompletableFuture<CommitResult> commit = attempt.commit(puts(app.plain, 1, 2, 31, 61));
 

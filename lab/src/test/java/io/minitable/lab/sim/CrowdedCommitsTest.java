@@ -51,7 +51,7 @@ class CrowdedCommitsTest {
 
         scene.runMillis(10_000);
 
-        assertThat(renewals).as("twice a second for three servers").hasValueBetween(20, 70);
+        assertThat(renewals).as("twice a second for four servers").hasValueBetween(20, 84);
         assertThat(world.await(attempt.commit(List.of()))).isInstanceOf(CommitResult.Committed.class);
     }
 
