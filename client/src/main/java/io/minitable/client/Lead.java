@@ -31,7 +31,8 @@ final class Lead {
      */
     long micros(int parts, long writes, long neededMicros, CommitHistory history, int doublings) {
         long slackMicros = Math.min(MAX_SLACK_MICROS, MICROS_A_PART * parts + MICROS_A_WRITE * writes);
-        long doubled = (Math.max(usualMicros(), neededMicros) + slackMicros) << Math.min(history.misses() + doublings, 16);
+        long doubled =
+                (Math.max(usualMicros(), neededMicros) + slackMicros) << Math.min(history.misses() + doublings, 16);
         return Math.min(MAX_MICROS, Math.max(doubled, 2 * history.slowNanos() / 1_000));
     }
 

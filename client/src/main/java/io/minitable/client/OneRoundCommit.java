@@ -28,7 +28,8 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
 
     private CompletableFuture<OptionalLong> send(BatchShape shape) {
         parts.noteGiven(writes.size());
-        Hold hold = coordinator.hold(shape.home(), coordinator.lead().micros(shape.parts(), writes.size(), 0, history, 0));
+        Hold hold =
+                coordinator.hold(shape.home(), coordinator.lead().micros(shape.parts(), writes.size(), 0, history, 0));
         var decision = new Decision(coordinator, history, parts, hold, new Decision.AtKey(shape.home()));
         Stage stage = history.newStage(parts.id, coordinator.writer())
                 .setHold(hold)

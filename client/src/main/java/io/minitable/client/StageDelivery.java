@@ -296,7 +296,9 @@ final class StageDelivery {
         if (locks.stream().allMatch(this::isBeingDiscarded)) {
             coordinator
                     .loop()
-                    .schedule(LONGEST_LOCK_PAUSE, () -> route(newRequest(request.table, request.indexes, request.lockWait)));
+                    .schedule(
+                            LONGEST_LOCK_PAUSE,
+                            () -> route(newRequest(request.table, request.indexes, request.lockWait)));
             return;
         }
         Backoff wait =

@@ -174,7 +174,8 @@ final class StagedParts {
             }
             // The time that it took to find another leader says nothing of the next round trip.
             long micros = server.equals(part.server()) ? (coordinator.loop().nanoTime() - sentNanos) / 1_000 : 0;
-            neededLeadMicros.put(server, ROUND_TRIPS_A_LEAD * micros + states.getFirst().getLeastLeadMicros());
+            neededLeadMicros.put(
+                    server, ROUND_TRIPS_A_LEAD * micros + states.getFirst().getLeastLeadMicros());
         });
     }
 

@@ -8,6 +8,9 @@ public enum Urgency {
     /** Someone may be waiting. A socket is read promptly while most of its requests are of this kind. */
     SOME,
 
+    /** As {@link #SOME}, and it need not follow earlier requests. So it takes a second socket while the first may be left to wait. */
+    OVERTAKING,
+
     /** One such request has its socket read promptly for the next few dozen. */
     HIGH
 }

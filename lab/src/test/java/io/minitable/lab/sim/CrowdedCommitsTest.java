@@ -68,15 +68,21 @@ class CrowdedCommitsTest {
     @Test
     void anAttemptWaitsForTheLastOnesRowsToBeDiscardedHoweverLongThatTakes() {
         Program hasty = scene.start("hasty", Duration.ofSeconds(1));
-        List<TableWrite> rows = puts(hasty.plain, 1, LongStream.range(100, 30_100).toArray());
+        List<TableWrite> rows =
+                puts(hasty.plain, 1, LongStream.range(100, 30_100).toArray());
         CommitAttempt first = hasty.client.beginCommit();
         world.await(first.stage(rows));
         scene.network.hold(packet -> hasty.sent(packet, StepCase.RENEW));
-        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> scene.network.delayFrom(node.name(), 1, Duration.ofMillis(80)));
+        scene.cluster
+                .nodes(NodeRole.TABLET)
+                .forEach(node -> scene.network.delayFrom(node.name(), 1, Duration.ofMillis(80)));
         world.await(scene.witness.plain.write(put(scene.witness.plain, 100, 2)));
         scene.network.release();
         scene.assertFails(first.stage(puts(hasty.plain, 1, 99)), SqlState.SERIALIZATION_FAILURE);
 
-        assertThat(world.await(first.next().stage(List.of(rows.getLast()))).getFirst().isStaged()).isTrue();
+        assertThat(world.await(first.next().stage(List.of(rows.getLast())))
+                        .getFirst()
+                        .isStaged())
+                .isTrue();
     }
 }

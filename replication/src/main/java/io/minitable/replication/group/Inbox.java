@@ -54,7 +54,7 @@ final class Inbox {
         });
         batch.getMessagesList().forEach(message -> host.receive(sender, message));
         if (batch.getBeat().getAsks()) {
-            surroundings.sharedLog().afterHeldSync(() -> surroundings.outbox().greet(sender));
+            surroundings.outbox().greet(sender);
         }
         if (!awaitingBeat.isEmpty()) {
             List<Runnable> tasks = awaitingBeat;

@@ -64,7 +64,6 @@ public final class SharedLog {
     private boolean bookmarked;
     private int recordsInSegment;
     private boolean writing;
-    private boolean isHolding;
     private boolean retrying;
     private boolean closed;
     private long unsyncedBytes;
@@ -111,15 +110,6 @@ public final class SharedLog {
     public void followWriters(BooleanSupplier areHurried, LongSupplier holdNanos) {
         pace.hurryWhile(areHurried);
         this.holdNanos = holdNanos;
-    }
-
-    /** Runs the task at once, unless a sync is being held. Then it runs after that, and what it sends goes with the acknowledgements. */
-    public void afterHeldSync(Runnable task) {
-        if (isHolding) {
-            whenSynced(nextPosition - 1, task);
-        } else {
-            task.run();
-        }
     }
 
     public Drops drops() {
@@ -413,8 +403,7 @@ public final class SharedLog {
 
     private void writeSoon() {
         long nanos = holdNanos.getAsLong();
-        isHolding = nanos > 0;
-        if (isHolding) {
+        if (nanos > 0) {
             environment.loop().schedule(Duration.ofNanos(nanos), this::write);
         } else {
             pace.atNextTurn(this::write);
@@ -422,7 +411,6 @@ public final class SharedLog {
     }
 
     private void write() {
-        isHolding = false;
         if (closed) {
             return;
         }

@@ -29,7 +29,7 @@ public final class TabletMethods {
     public static final Method<GetRequest, GetResponse> GET = Method.live(
                     "tablet.get", GetRequest.parser(), GetResponse.parser())
             .forClients()
-            .withUrgency(_ -> Urgency.SOME);
+            .withUrgency(_ -> Urgency.OVERTAKING);
     public static final Method<VersionRequest, TabletVersion> VERSION = Method.live(
                     "tablet.version", VersionRequest.parser(), TabletVersion.parser())
             .forClients()

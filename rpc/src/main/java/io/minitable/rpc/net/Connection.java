@@ -106,12 +106,22 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     final void noteRequest(Urgency urgency) {
         unhurriedLead = switch (urgency) {
             case NONE -> Math.min(unhurriedLead + 1, 2 * LEAD_TO_WAIT);
-            case SOME -> unhurriedLead > 0 ? unhurriedLead - 1 : unhurriedLead;
+            case SOME, OVERTAKING -> unhurriedLead > 0 ? unhurriedLead - 1 : unhurriedLead;
             case HIGH -> LEAD_AFTER_URGENT;
         };
         if (socket != null) {
-            socket.allowWaiting(unhurriedLead >= LEAD_TO_WAIT);
+            socket.allowWaiting(mayWait());
         }
+    }
+
+    /** Both ends count the same requests, so they agree on it. */
+    final boolean mayWait() {
+        return unhurriedLead >= LEAD_TO_WAIT;
+    }
+
+    /** Whether the peer has said what it runs, and the connection has not ended. */
+    final boolean isReady() {
+        return peerBuild.isDone() && !closed;
     }
 
     private void noteFrame(int bytes) {

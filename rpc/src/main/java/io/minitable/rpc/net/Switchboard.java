@@ -10,6 +10,7 @@ import io.minitable.protocol.Empty;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
+import io.minitable.rpc.Urgency;
 import io.minitable.rpc.detour.Detours;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.net.InboundConnection.Service;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +145,12 @@ final class Switchboard {
             CompletableFuture<R> result = new CompletableFuture<>();
             // Always in a later task, so that a refusal never calls back into a caller that has not returned yet.
             answer.whenCompleteAsync((response, failure) -> Futures.settle(result, response, failure), loop);
-            dialer(method, address)
-                    .withConnectionTo(address, connection -> connection.call(method, request, timeout, answer));
+            Consumer<OutboundConnection> call = connection -> connection.call(method, request, timeout, answer);
+            if (method.urgency().apply(request) == Urgency.OVERTAKING) {
+                dialer(method, address).withPromptConnectionTo(address, call);
+            } else {
+                dialer(method, address).withConnectionTo(address, call);
+            }
             return result;
         }
 

@@ -29,6 +29,8 @@ class WaitingSocketsTest {
             Method.live("test.urgent", KeySpan.parser(), KeySpan.parser());
     private static final Method<KeySpan, KeySpan> UNHURRIED =
             Method.live("test.unhurried", KeySpan.parser(), KeySpan.parser()).withUrgency(_ -> Urgency.NONE);
+    private static final Method<KeySpan, KeySpan> READ =
+            Method.live("test.read", KeySpan.parser(), KeySpan.parser()).withUrgency(_ -> Urgency.OVERTAKING);
 
     private final List<Throwable> halts = new CopyOnWriteArrayList<>();
     private final ProcessEnvironment server = newProcess();
@@ -52,6 +54,7 @@ class WaitingSocketsTest {
         server.listen(Address.parse(address).resolve());
         server.rpc().serve(URGENT, CompletableFuture::completedFuture);
         server.rpc().serve(UNHURRIED, CompletableFuture::completedFuture);
+        server.rpc().serve(READ, CompletableFuture::completedFuture);
         for (int i = 0; i < 20; i++) {
             takeTurnsUntil(call(writer, UNHURRIED, 1));
         }
@@ -94,6 +97,20 @@ class WaitingSocketsTest {
     @Test
     void itsRequestsAreReadOnlyAtATurnAndAllOthersGoAhead() {
         takeTurnsUntil(overtakenCall());
+    }
+
+    @Test
+    void itsReadsSoonTakeASocketThatNeedsNoTurn() {
+        CompletableFuture<KeySpan> write = overtakenCall();
+        var anyRead = new CompletableFuture<KeySpan>();
+
+        await().atMost(PATIENCE).until(() -> {
+            var _ = call(writer, UNHURRIED, 1);
+            var _ = call(writer, READ, 1).thenAccept(anyRead::complete);
+            return anyRead.isDone();
+        });
+
+        assertThat(write).isNotDone();
     }
 
     @Test

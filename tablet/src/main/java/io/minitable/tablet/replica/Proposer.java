@@ -91,6 +91,7 @@ public final class Proposer {
     private int doubtsAtLastEntry;
 
     private @Nullable Runnable onWake;
+    private boolean drainsNext;
     private boolean awaitsTurn;
     private boolean awaitsLongTurn;
 
@@ -137,8 +138,10 @@ public final class Proposer {
         isUrgent = !canWait || (isUrgent && !waiting.isEmpty());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
         turns.track(result, request.getAwaited(), !canWait);
-        if (isLarge) {
-            rows.loaded().thenRun(() -> loop.execute(this::drain));
+        // A request that is read in a long turn has waited for that already, and would miss it by the time that its
+        // rows take.
+        if (isLarge || (turns.takesLongTurns() && !rows.loaded().isDone())) {
+            rows.loaded().thenRun(this::drainNext);
         }
         rows.loaded().thenRun(this::drainSoon);
     }
@@ -260,6 +263,17 @@ public final class Proposer {
 
     private boolean isNextLoaded() {
         return !waiting.isEmpty() && waiting.getFirst().loaded().isDone();
+    }
+
+    /** After the present task, which may finish the loading of more requests. */
+    private void drainNext() {
+        if (!drainsNext) {
+            drainsNext = true;
+            loop.execute(() -> {
+                drainsNext = false;
+                drain();
+            });
+        }
     }
 
     private void drainSoon() {
