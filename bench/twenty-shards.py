@@ -43,6 +43,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from dataclasses import dataclass
 from pathlib import Path
 
+import distance
 import faults
 
 RATES = ["1%", "0.1%", "0.01%"]
@@ -87,6 +88,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=int, help="the length of a stage")
     add("--analysts", type=int, default=300)
     add("--servers", type=int, help="sample servers. Each compiles its own code, so 20 need 24 cores, or a few more stages of warm.")
+    add("--distance", type=float, nargs=2, metavar=("LEAST_MS", "JITTER_MS"),
+        help="delays each packet between nodes, and gives tablets and controllers three replicas. 1.1 2 is about what virtual machines showed.")
     add("--gateways", type=int, default=2)
     add("--distinct-counts", type=int, default=5, help="the panel active_riders has so many, for as many values as a larger table's")
     add("--checked-rate", choices=RATES, help="the sample whose answers PostgreSQL checks")
@@ -100,19 +103,20 @@ def parse_arguments() -> argparse.Namespace:
 
 
 class Cluster:
-    """One controller, three tablet servers without replicas, and the sample servers and gateways under test."""
+    """Controllers, three tablet servers, and the sample servers and gateways under test."""
 
     def __init__(self, arguments: argparse.Namespace, size: Size, work: Path) -> None:
         self.arguments, self.work = arguments, work
         self.minitable = str(arguments.checkout / "bin/minitable")
-        counts = {"controller": 1, "tablet": 3, "gateway": arguments.gateways, "sample": arguments.servers or size.servers}
+        self.replicas, self.host = (3, distance.FAR) if arguments.distance else (1, distance.NEAR)
+        counts = {"controller": self.replicas, "tablet": 3, "gateway": arguments.gateways, "sample": arguments.servers or size.servers}
         self.names = {role: [f"{role}-{number}" for number in range(count)] for role, count in counts.items()}
         self.heaps_mb = {"controller": 512, "tablet": 768, "gateway": size.gateway_heap_mb, "sample": size.sample_heap_mb}
         self.all_cores = sorted(os.sched_getaffinity(0))
         half = len(self.all_cores) // 2
         self.sample_cores, self.other_cores = self.all_cores[:half], self.all_cores[half:]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.join = f"127.0.0.1:{self.port('controller-0')}"
+        self.join = ",".join(f"{self.host}:{self.port(name)}" for name in self.names["controller"])
         self.sql_ports = [self.port(name) + 2 for name in self.names["gateway"]]
 
     def port(self, name: str) -> int:
@@ -129,9 +133,10 @@ class Cluster:
         if len(self.names[role]) > len(self.sample_cores) and role == "sample":
             java.append("-XX:ActiveProcessorCount=2")
         java += [given.partition("=")[2] for given in self.arguments.java if given.startswith(role + "=")] or self.collector_options(role)
-        settings = [f"node.host={name}", "controller.tablet_replicas=1", "controller.shard_rows=25000000", *self.arguments.set]
+        settings = [f"node.host={name}", f"controller.tablet_replicas={self.replicas}", "controller.shard_rows=25000000", *self.arguments.set]
         command = ["node", f"--roles={role}", f"--name={name}", f"--data-dir={self.work / name}", f"--port={self.port(name)}",
-                   f"--sql-port={self.port(name) + 2}", f"--join={self.join}", *(f"--set={each}" for each in settings)]
+                   f"--sql-port={self.port(name) + 2}", f"--advertise={self.host}", f"--join={self.join}",
+                   *(f"--set={each}" for each in settings)]
         with (self.work / "logs" / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
                 self.on(cores or self.cores_of(role), command),
@@ -357,6 +362,10 @@ def output_of(process: subprocess.Popen[str]) -> str:
 def main() -> None:
     arguments = parse_arguments()
     arguments.checkout = arguments.checkout.resolve()
+    if arguments.distance:
+        # A build needs the real network.
+        subprocess.check_call([arguments.checkout / "bin/minitable", "--version"], stdout=subprocess.DEVNULL)
+        distance.begin(*arguments.distance)
     stages = [name for name in (arguments.stages or SIZES[arguments.setup, arguments.size].stages).split(",") if name != "none"]
     if unknown := set(stages) - set(STAGES):
         sys.exit(f"There is no stage {unknown.pop()}. --help lists them.")
