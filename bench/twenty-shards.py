@@ -45,6 +45,7 @@ from pathlib import Path
 
 import distance
 import faults
+import machines
 
 RATES = ["1%", "0.1%", "0.01%"]
 STAGES = ["first", "warm", "steady", "paused", "stolen", "killed", "split", "verify"]
@@ -85,11 +86,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--checkout", type=Path, default=Path(__file__).resolve().parent.parent, help="the Minitable to measure")
     add("--corpus", type=Path, help="other tables and panels than bench/fourth-corpus")
     add("--rows", type=int)
+    add("--shards", type=int)
     add("--seconds", type=int, help="the length of a stage")
     add("--analysts", type=int, default=300)
     add("--servers", type=int, help="sample servers. Each compiles its own code, so 20 need 24 cores, or a few more stages of warm.")
     add("--distance", type=float, nargs=2, metavar=("LEAST_MS", "JITTER_MS"),
         help="delays each packet between nodes, and gives tablets and controllers three replicas. 1.1 2 is about what virtual machines showed.")
+    add("--record", action="store_true", help="after each stage, divides the panels' times among their phases, with WhereTimeGoes.java")
     add("--gateways", type=int, default=2)
     add("--distinct-counts", type=int, default=5, help="the panel active_riders has so many, for as many values as a larger table's")
     add("--checked-rate", choices=RATES, help="the sample whose answers PostgreSQL checks")
@@ -133,6 +136,8 @@ class Cluster:
         if len(self.names[role]) > len(self.sample_cores) and role == "sample":
             java.append("-XX:ActiveProcessorCount=2")
         java += [given.partition("=")[2] for given in self.arguments.java if given.startswith(role + "=")] or self.collector_options(role)
+        if self.arguments.record and role in machines.RECORDED_ROLES:
+            java.append(machines.RECORDING)
         settings = [f"node.host={name}", f"controller.tablet_replicas={self.replicas}", "controller.shard_rows=25000000", *self.arguments.set]
         command = ["node", f"--roles={role}", f"--name={name}", f"--data-dir={self.work / name}", f"--port={self.port(name)}",
                    f"--sql-port={self.port(name) + 2}", f"--advertise={self.host}", f"--join={self.join}",
@@ -205,6 +210,13 @@ class Cluster:
         command = ["psql", "-XAtq", "-h", "127.0.0.1", "-p", str(self.sql_ports[0]), "-U", "minitable", "minitable"]
         return subprocess.run(command + [f"--command={each}" for each in statements], text=True, capture_output=True)
 
+    def print_phases(self, folder: Path, since: float) -> None:
+        pids = [pid for role in machines.RECORDED_ROLES for pid in self.pids(role)]
+        java = Path(f"/proc/{pids[0]}/exe").resolve()
+        for pid in pids:
+            subprocess.check_call([java.with_name("jcmd"), str(pid), "JFR.dump", f"filename={folder}/{pid}.jfr"], stdout=subprocess.DEVNULL)
+        subprocess.check_call([java, Path(__file__).with_name("WhereTimeGoes.java"), folder, RATES[0], str(since), str(time.time())])
+
     def cpu_seconds(self, role: str) -> float:
         """That of the running nodes, with the engine workers that they have."""
         pids, ticks = set(self.pids(role)), 0
@@ -260,7 +272,7 @@ class Benchmark:
         cluster = self.cluster
         cluster.start(cluster.all_cores)
         print(output_of(self.workload(cluster.all_cores, self.work / "load", "--phases=create,load", "--clients=8", "--tablets=12",
-                                      f"--shards={self.size.shards}")))
+                                      f"--shards={self.arguments.shards or self.size.shards}")))
         if self.arguments.setup == "real" and not self.arguments.corpus:
             # Each shard joins the drivers of all twenty.
             drivers = re.findall(r"(?ms)^INSERT INTO drivers.*?;$", (self.work / "corpus/generate.sql").read_text())[0]
@@ -280,7 +292,7 @@ class Benchmark:
                             f"--analysts={self.arguments.analysts}", *options, *self.arguments.workload.split())
         time.sleep(max(0, start - time.time()))
         with fault():
-            cpu_before = {role: cluster.cpu_seconds(role) for role in ("sample", "gateway")}
+            cpu_before = {role: cluster.cpu_seconds(role) for role in cluster.names}
             report = output_of(run)
         cores = {role: (cluster.cpu_seconds(role) - before) / (time.time() - start) for role, before in cpu_before.items()}
         (history / "report.txt").write_text(report)
@@ -290,10 +302,12 @@ class Benchmark:
             "stage": name, "misses": row["misses"], "age p50": row["age p50"], "age p99": row.get(f"age p99 {RATES[0]}", ""),
             "dashboard p99": row["dashboard p99"], "panel p50": row["panel p50"], "refused %": row["refused %"],
             **{f"{role} cores": f"{used:.2f}" for role, used in cores.items()},
-            **{f"{role} pause": f"{cluster.longest_pause_ms(role, start):.0f}" for role in cores}})
+            **{f"{role} pause": f"{cluster.longest_pause_ms(role, start):.0f}" for role in ("sample", "gateway")}})
         panels = [line for line in report.splitlines() if line.startswith(("  at ", "  failed with"))]
         slowest = sorted(panels, key=lambda line: -float(line.split()[-1]))[:6]
         print(f"== {name}: the slowest panels' count, p50, p99 and maximum. The rest is in {history}/report.txt.", *slowest, sep="\n", flush=True)
+        if self.arguments.record:
+            cluster.print_phases(history, start)
         self.compare_distinct_counts(history)
 
     def stage(self, name: str) -> None:
