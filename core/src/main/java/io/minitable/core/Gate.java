@@ -26,6 +26,9 @@ public enum Gate {
     /** The replicas of a tablet copy its tails from each other. Gateways are sent only the rows that are new, and ask through relays. */
     COPIED_TAILS(6),
 
+    /** The keeper offers watermarks to gateways before it commits them, and confirms them afterwards. */
+    OFFERED_WATERMARKS(6),
+
     /** Gateways ask each other for the rows of {@code minitable.panels}. */
     PANEL_LISTS(6),
 

@@ -16,11 +16,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFaultsTest {
     private static final int ROWS = 30_000;
     private static final long SAMPLED = Analyst.sampledIds(ROWS, "10%").length;
     private static final String COUNT_SAMPLE = "SELECT count(*) FROM numbers TABLESAMPLE BERNOULLI (10)";
+    private static final String CONFIRMED_OFFERS = "minitable_gateway_watermark_offers_total{outcome=\"confirmed\"";
     private static TestCluster cluster;
 
     @BeforeAll
@@ -103,6 +106,25 @@ class QueryFaultsTest {
             cluster.nodes(RoleName.CONTROLLER).forEach(cluster::pause);
             try {
                 analyst.assertFails("SELECT * FROM unheard_of", "57P03", "controllers");
+            } finally {
+                cluster.nodes(RoleName.CONTROLLER).forEach(cluster::resume);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " WHERE 1 / (id - id) > 0"})
+    void nothingThatWasReadAtAnOfferedWatermarkIsShownWithoutTheControllers(String filter) throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '2s'")) {
+            LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+            double before = TestCluster.metric(gateway, CONFIRMED_OFFERS);
+            await().atMost(TestCluster.PATIENCE)
+                    .pollInSameThread()
+                    .until(() -> analyst.number(COUNT_SAMPLE) == SAMPLED
+                            && TestCluster.metric(gateway, CONFIRMED_OFFERS) > before);
+            cluster.nodes(RoleName.CONTROLLER).forEach(cluster::pause);
+            try {
+                analyst.assertFails(COUNT_SAMPLE + filter, "57P03", "keeper");
             } finally {
                 cluster.nodes(RoleName.CONTROLLER).forEach(cluster::resume);
             }

@@ -6,6 +6,7 @@ import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
+import io.minitable.rpc.cluster.ClusterClock;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,9 @@ final class Doubts {
     /** A time that a caller had reached before this clock did. Then the controllers were restored with their memory. */
     private long outrunToMicros;
 
+    /** When any of these changes, the controllers may have given out watermarks that they do not remember. */
+    record Basis(long history, long era, long outrunToMicros) {}
+
     Doubts(ControlContext context, Ledger ledger, Reports reports) {
         this.context = context;
         this.ledger = ledger;
@@ -38,6 +42,10 @@ final class Doubts {
         if (micros > context.clock().getNowMicros()) {
             outrunToMicros = Math.max(outrunToMicros, micros);
         }
+    }
+
+    Basis basis() {
+        return new Basis(history(), ClusterClock.eraOf(context.clock()), outrunToMicros);
     }
 
     void forget() {

@@ -8,6 +8,7 @@ import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +66,23 @@ public final class Reports {
 
     /** The reports of the shard's replicas, leaving out the silent ones. */
     public List<ReplicaReport> of(ShardDescriptor shard) {
-        return shard.getReplicasList().stream()
-                .flatMap(node -> of(shard, node).stream())
-                .toList();
+        List<ReplicaReport> heard = new ArrayList<>(shard.getReplicasCount());
+        for (NodeRef node : shard.getReplicasList()) {
+            of(shard, node).ifPresent(heard::add);
+        }
+        return heard;
+    }
+
+    /** Whether some band of some replica has a frontier above the timestamp. */
+    boolean hasPassed(ShardDescriptor shard, long timestamp) {
+        for (ReplicaReport replica : of(shard)) {
+            for (BandReport band : replica.getBandsList()) {
+                if (band.getFrontier() > timestamp) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Where the replica can be read in all these bands; empty if it is silent or incomplete. */

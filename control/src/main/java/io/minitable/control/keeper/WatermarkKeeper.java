@@ -8,6 +8,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.NodeRef;
@@ -20,22 +21,20 @@ import io.minitable.protocol.WatermarkRecord;
 import io.minitable.protocol.WatermarkRecords;
 import io.minitable.protocol.WatermarkReply;
 import io.minitable.protocol.WatermarkRequest;
+import io.minitable.protocol.WatermarkWatch;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.LagMeter;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Raises watermarks as reports come in, with one command in flight at a time, and serves them. */
+/** Takes the sample servers' reports, has watermarks raised by them, and serves those. */
 public final class WatermarkKeeper implements ControlPlugin {
     private static final int MAX_POLLS = 10_000;
     private static final int MAX_POLL_MILLIS = 10_000;
@@ -56,10 +55,10 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final Doubts doubts;
     private final Demand demand;
     private final LagMeter lag;
-    private final SortedSet<Long> tablesToJudge = new TreeSet<>();
+    private final Rises rises;
+    private final Offers offers;
     private final List<Poll> polls = new ArrayList<>();
-    private final SortedSet<Long> tablesToRenew = new TreeSet<>();
-    private boolean proposing;
+    private @Nullable GivenWatermarks given;
     private volatile double oldestAgeSeconds = Double.NaN;
     private boolean leading;
     private long ledSinceMicros;
@@ -75,13 +74,33 @@ public final class WatermarkKeeper implements ControlPlugin {
         this.reports = new Reports(loop);
         this.demand = new Demand(loop);
         this.doubts = new Doubts(context, ledger, reports);
+        this.offers = new Offers(context.environment(), this::newReply, this::describe);
+        this.rises = new Rises(
+                context,
+                ledger,
+                reports,
+                doubts,
+                new Rises.Hooks(
+                        command -> context.propose(this, command.toByteString()), this::sourceReadAt, this::offer));
         context.serve(KeeperMethods.REPORT_FRONTIERS, report -> CompletableFuture.completedFuture(take(report)));
         context.serve(KeeperMethods.READ_WATERMARKS, this::read);
+        context.serve(KeeperMethods.WATCH, this::watch);
+        context.serve(KeeperMethods.CONFIRM, this::confirm);
         context.serve(
-                KeeperMethods.SAMPLE_STATUS, _ -> context.confirmLeadership().thenApply(_ -> status()));
+                KeeperMethods.SAMPLE_STATUS,
+                _ -> context.confirmLeadership().thenApply(_ -> {
+                    SampleStatusReply status = status();
+                    status.getTablesList().forEach(table -> give(table.getWatermark()));
+                    return status;
+                }));
         context.serve(KeeperMethods.RECENT_SAMPLE_STATUS, _ -> CompletableFuture.completedFuture(recentStatus()));
         loop.every(Duration.ofSeconds(1), this::measureAge);
-        loop.every(Duration.ofSeconds(1), this::renewRecords);
+        loop.every(Duration.ofSeconds(1), () -> {
+            rises.renewRecords();
+            if (given != null) {
+                given.forgetDropped(context.catalog());
+            }
+        });
         Gauge.builder("minitable.watermark.age", () -> oldestAgeSeconds)
                 .description("Age of the oldest watermark of any table; only the controllers' leader knows it")
                 .baseUnit("seconds")
@@ -128,6 +147,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     @Override
     public void lead() {
         leading = true;
+        rises.lead();
         ledSinceNanos = loop.nanoTime();
         ledSinceMicros = context.clock().getNowMicros();
     }
@@ -137,8 +157,9 @@ public final class WatermarkKeeper implements ControlPlugin {
         leading = false;
         reports.clear();
         doubts.forget();
-        tablesToJudge.clear();
-        tablesToRenew.clear();
+        rises.follow();
+        offers.forget();
+        given = null;
         List.copyOf(polls).forEach(poll -> Futures.complete(poll.over));
     }
 
@@ -152,112 +173,116 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .distinct()
                 .flatMap(tableId -> context.catalog().table(tableId).stream())
                 .forEach(table -> {
-                    tablesToJudge.add(table.id());
+                    rises.judge(table.id());
                     if (demand.isRead(table.id())) {
                         reply.addReadTableIds(table.id());
                     }
-                    if (hasWatermark(table)) {
+                    if (WatermarkRule.hasWatermark(table)) {
                         reply.putWatermarks(table.id(), ledger.watermark(table.id()));
                     }
                     if (doubts.covers(table.descriptor())) {
                         reply.addDoubtfulTableIds(table.id());
                     }
                 });
-        raise();
         return reply.build();
     }
 
-    /** A stuck table has no rise that would record the end of a doubt. */
-    private void renewRecords() {
-        if (leading) {
-            context.catalog().tables().stream()
-                    .filter(WatermarkKeeper::hasWatermark)
-                    .forEach(table -> tablesToRenew.add(table.id()));
-            raise();
-        }
-    }
-
-    private void raise() {
-        if (proposing || !leading) {
-            return;
-        }
-        WatermarkRecords.Builder command = WatermarkRecords.newBuilder();
-        for (long tableId : tablesToJudge) {
-            context.catalog().table(tableId).flatMap(this::next).ifPresent(command::addTables);
-        }
-        command.getTablesList().forEach(rise -> tablesToRenew.remove(rise.getTableId()));
-        for (long tableId : tablesToRenew) {
-            context.catalog()
-                    .table(tableId)
-                    .flatMap(table -> doubts.renewal(table.descriptor()))
-                    .ifPresent(command::addTables);
-        }
-        tablesToJudge.clear();
-        tablesToRenew.clear();
-        if (command.getTablesCount() > 0) {
-            proposing = true;
-            context.propose(this, command.build().toByteString())
-                    .whenComplete((_, _) -> loop.execute(() -> {
-                        proposing = false;
-                        raise();
-                    }));
-        }
-    }
-
-    /**
-     * A tablet that has not started may be made again, and its successor would not know which timestamps it had closed.
-     * A frontier can be a little ahead of the clock, by the error of a tablet's bounds.
-     */
-    private Optional<WatermarkRecord> next(Catalog.Table table) {
-        return WatermarkRule.next(
-                        table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()))
-                .or(() -> WatermarkRule.beforeBreak(
-                        table.descriptor(),
-                        reports,
-                        context.clock().getUnbrokenSinceMicros(),
-                        ledger.watermark(table.id())))
-                .or(() -> hasWatermark(table) ? Optional.empty() : forReadsOfTheSource(table))
-                .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
-                .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()))
-                .map(record -> record.toBuilder()
-                        .addAllLeads(WatermarkRule.leads(table.descriptor(), reports))
-                        .build())
-                .map(record -> doubts.stamp(record, table.descriptor()))
-                .map(record -> record.getReadyBandIdsCount() == 0
-                        ? record
-                        : record.toBuilder()
-                                .addAllExpectedShards(table.descriptor().getShardsList())
-                                .build());
-    }
-
-    private Optional<WatermarkRecord> forReadsOfTheSource(Catalog.Table table) {
+    private long sourceReadAt(long tableId) {
         long nowMicros = context.clock().getNowMicros();
-        long readAt = polls.stream()
+        return polls.stream()
                 .map(Poll::request)
-                .filter(request -> request.getTableIdsList().contains(table.id()) && request.getMinimum() <= nowMicros)
+                .filter(request -> request.getTableIdsList().contains(tableId) && request.getMinimum() <= nowMicros)
                 .mapToLong(WatermarkRequest::getMinimum)
                 .max()
                 .orElse(0);
-        return WatermarkRule.beforeFirstSample(
-                table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()), readAt);
+    }
+
+    private CompletableFuture<Empty> watch(WatermarkWatch watch) {
+        offers.watch(watch);
+        return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+
+    private void offer(WatermarkRecord rise) {
+        if (demand.isRead(rise.getTableId())) {
+            offers.add(rise);
+        }
     }
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {
+        noteArrival(request);
+        return waitFor(pastEarlierLeaders(request))
+                .thenCompose(_ -> waitFor(request))
+                .thenCompose(_ -> context.confirmLeadership())
+                .thenApply(_ -> answer(request, Long.MAX_VALUE));
+    }
+
+    /**
+     * Gives out the offered watermark that a query is reading at, or answers with no table. No higher one was given out before the request
+     * arrived, by this leader or, as the barrier shows, by a later one. And none will be lower after the answer, since it is committed.
+     */
+    private CompletableFuture<WatermarkReply> confirm(WatermarkRequest request) {
+        noteArrival(request);
+        long offered = request.getMinimum();
+        GivenWatermarks before = given();
+        if (!hasReached(pastEarlierLeaders(request))
+                || !request.getTableIdsList().stream().allMatch(id -> isCertain(id) && before.allows(id, offered))) {
+            return CompletableFuture.completedFuture(newReply().build());
+        }
+        return waitFor(request)
+                .thenCombine(
+                        context.confirmLeadership(),
+                        (_, _) -> hasReached(request) && before.equals(given())
+                                ? answer(request, offered)
+                                : newReply().build());
+    }
+
+    private void noteArrival(WatermarkRequest request) {
         doubts.noteReached(request.getReachedMicros());
         request.getTableIdsList().stream()
                 .filter(id -> context.catalog().table(id).isPresent())
                 .forEach(demand::noteRead);
-        return waitFor(pastEarlierLeaders(request))
-                .thenCompose(_ -> waitFor(request))
-                .thenCompose(_ -> context.confirmLeadership())
-                .thenApply(_ -> {
-                    WatermarkReply.Builder reply = WatermarkReply.newBuilder()
-                            .setClock(context.clock())
-                            .setCatalogVersion(context.catalog().version())
-                            .setRecalls(context.catalog().state().getRecalledVersionsCount());
-                    request.getTableIdsList().forEach(tableId -> reply.addTables(describe(tableId)));
-                    return reply.build();
-                });
+    }
+
+    private boolean isCertain(long tableId) {
+        return context.catalog()
+                .table(tableId)
+                .filter(table -> WatermarkRule.hasWatermark(table) && !doubts.covers(table.descriptor()))
+                .isPresent();
+    }
+
+    private GivenWatermarks given() {
+        Doubts.Basis basis = doubts.basis();
+        if (given == null || !given.restsOn(basis)) {
+            given = new GivenWatermarks(ledger, basis);
+        }
+        return given;
+    }
+
+    private WatermarkReply answer(WatermarkRequest request, long highest) {
+        WatermarkReply.Builder reply = newReply();
+        for (long tableId : request.getTableIdsList()) {
+            reply.addTables(give(describe(committed(tableId, highest))));
+        }
+        return reply.build();
+    }
+
+    private TableWatermark give(TableWatermark table) {
+        given().note(table.getTableId(), table.getWatermark());
+        return table;
+    }
+
+    private WatermarkRecord committed(long tableId, long highest) {
+        return ledger.record(tableId).toBuilder()
+                .setTableId(tableId)
+                .setWatermark(Math.min(ledger.watermark(tableId), highest))
+                .build();
+    }
+
+    private WatermarkReply.Builder newReply() {
+        return WatermarkReply.newBuilder()
+                .setClock(context.clock())
+                .setCatalogVersion(context.catalog().version())
+                .setRecalls(context.catalog().state().getRecalledVersionsCount());
     }
 
     /** A new leader may have yet to hear that it has forgotten the latest watermarks. A newer one also spares a refusal. */
@@ -270,7 +295,7 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .addAllTableIds(request.getTableIdsList().stream()
                         .filter(id -> context.catalog()
                                 .table(id)
-                                .filter(WatermarkKeeper::hasWatermark)
+                                .filter(WatermarkRule::hasWatermark)
                                 .isPresent())
                         .toList())
                 .setMinimum(ledSinceMicros)
@@ -290,9 +315,8 @@ public final class WatermarkKeeper implements ControlPlugin {
         // No sample server may be reporting on a table that has no ready sample.
         request.getTableIdsList().stream()
                 .flatMap(id -> context.catalog().table(id).stream())
-                .filter(table -> !hasWatermark(table))
-                .forEach(table -> tablesToJudge.add(table.id()));
-        raise();
+                .filter(table -> !WatermarkRule.hasWatermark(table))
+                .forEach(table -> rises.judge(table.id()));
         Loop.Timer deadline = loop.schedule(
                 Duration.ofMillis(Math.min(request.getWaitMillis(), MAX_POLL_MILLIS)),
                 () -> Futures.complete(poll.over));
@@ -311,13 +335,14 @@ public final class WatermarkKeeper implements ControlPlugin {
                                 .isEmpty());
     }
 
-    private TableWatermark describe(long tableId) {
-        long watermark = ledger.watermark(tableId);
+    private TableWatermark describe(WatermarkRecord record) {
+        long tableId = record.getTableId();
+        long watermark = record.getWatermark();
         TableWatermark.Builder message = TableWatermark.newBuilder()
                 .setTableId(tableId)
                 .setWatermark(watermark)
-                .setAgedSince(ledger.agedSince(tableId))
-                .addAllLeads(ledger.record(tableId).getLeadsList());
+                .setAgedSince(Math.max(record.getAgedSince(), ledger.agedSince(tableId)))
+                .addAllLeads(record.getLeadsList());
         TableDescriptor table = context.catalog()
                 .table(tableId)
                 .map(Catalog.Table::descriptor)
@@ -341,7 +366,6 @@ public final class WatermarkKeeper implements ControlPlugin {
             }
         }
         for (ShardDescriptor shard : WatermarkRule.servingShards(table)) {
-
             for (NodeRef node : shard.getReplicasList()) {
                 if (reports.isCatchingUp(node)
                         || reports.span(shard, node, ready)
@@ -368,7 +392,7 @@ public final class WatermarkKeeper implements ControlPlugin {
             if (table.descriptor().getBandsCount() > 0) {
                 reply.addTables(new SampleStatus(table.descriptor(), reports, context)
                         .describe()
-                        .setWatermark(describe(table.id())));
+                        .setWatermark(describe(committed(table.id(), Long.MAX_VALUE))));
             }
         }
         return reply.build();
@@ -378,13 +402,9 @@ public final class WatermarkKeeper implements ControlPlugin {
         oldestAgeSeconds = !leading
                 ? Double.NaN
                 : context.catalog().tables().stream()
-                        .filter(WatermarkKeeper::hasWatermark)
+                        .filter(WatermarkRule::hasWatermark)
                         .mapToDouble(table -> (context.clock().getNowMicros() - ledger.watermark(table.id())) / 1e6)
                         .max()
                         .orElse(0);
-    }
-
-    private static boolean hasWatermark(Catalog.Table table) {
-        return !WatermarkRule.readyBands(table.descriptor()).isEmpty();
     }
 }

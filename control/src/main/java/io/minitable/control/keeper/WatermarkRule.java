@@ -11,12 +11,14 @@ import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Leads;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,6 +40,28 @@ final class WatermarkRule {
      */
     static Optional<WatermarkRecord> next(TableDescriptor table, Reports reports, long era, long current) {
         return rise(table, reports, era, current).or(() -> withdrawal(table, reports, era, current));
+    }
+
+    /**
+     * The position of a shard because of which nothing can change, looking from the one at {@code first}: no replica of it has passed the
+     * watermark in any band. Empty while a band is not ready, since one can become so at the present watermark.
+     */
+    static OptionalInt shardHeldAt(TableDescriptor table, Reports reports, long current, int first) {
+        if (table.getBandsCount() == 0 || readyBands(table).size() < table.getBandsCount()) {
+            return OptionalInt.empty();
+        }
+        for (int i = 0; i < table.getShardsCount(); i++) {
+            int position = (first + i) % table.getShardsCount();
+            ShardDescriptor shard = table.getShards(position);
+            if (!shard.getBuilding() && !reports.hasPassed(shard, current)) {
+                return OptionalInt.of(position);
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    static boolean hasWatermark(Catalog.Table table) {
+        return !readyBands(table.descriptor()).isEmpty();
     }
 
     /**

@@ -66,6 +66,35 @@ class WatermarkRuleTest {
                         .max());
     }
 
+    @Property
+    void aShardIsSaidToHoldTheWatermarkOnlyIfNothingCanChange(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        table.getBandsBuilder(1).setReady(random.nextBoolean());
+        for (int node = 1; node <= 3; node++) {
+            report(
+                    node,
+                    node == 3 ? 2 : 1,
+                    band(1, 0, 2000 * random.nextLong(5)),
+                    band(2, 0, 2000 * random.nextLong(5)));
+        }
+        long current = 2000 * random.nextLong(5);
+
+        if (WatermarkRule.shardHeldAt(table.build(), reports, current * 1000, random.nextInt(3))
+                .isPresent()) {
+            assertThat(next(current)).isEmpty();
+        }
+    }
+
+    @Example
+    void theShardThatHoldsItIsFoundFromAnyPosition() {
+        table.getBandsBuilder(1).setReady(true);
+        report(1, 1, band(1, 0, 10), band(2, 0, 10));
+        report(3, 2, band(1, 0, 40), band(2, 0, 40));
+
+        assertThat(WatermarkRule.shardHeldAt(table.build(), reports, 10_000, 1)).hasValue(0);
+        assertThat(WatermarkRule.shardHeldAt(table.build(), reports, 9_000, 1)).isEmpty();
+    }
+
     @Example
     void takesTheSlowestShardsBestReplica() {
         report(1, 1, band(1, 0, 10));

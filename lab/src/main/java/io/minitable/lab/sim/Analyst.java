@@ -15,6 +15,7 @@ import io.minitable.protocol.ShardDescriptor;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sample.replica.PinnedRead;
@@ -26,12 +27,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * One gateway's use of the samples. It reads the watermark from the keeper, and then asks replicas directly: at that
+ * One gateway's use of the samples. It reads the watermark from the keeper, or has an offer confirmed, and asks replicas directly: at that
  * watermark, at an earlier one, or at a recent write's timestamp. Whatever a replica agrees to answer has to be exact.
  */
 final class Analyst {
@@ -43,6 +45,7 @@ final class Analyst {
     private final History history;
     private final RandomGenerator random;
     private final Map<NodeAgent, WatermarkReader> reader = new HashMap<>();
+    private final Map<NodeAgent, WatermarkOffers> offers = new HashMap<>();
 
     Analyst(SimulatedCluster cluster, SimulatedNode gateway, History history) {
         this.cluster = cluster;
@@ -53,6 +56,12 @@ final class Analyst {
 
     /** Reads one of the table's ready samples from every replica. */
     void act(long tableId) {
+        Optional<WatermarkOffers.Offer> offered =
+                offers().latest(List.of(tableId)).filter(_ -> random.nextInt(3) > 0);
+        if (offered.isPresent()) {
+            actAt(tableId, offered.get());
+            return;
+        }
         var _ = readWatermark(tableId)
                 .thenAccept(reading -> reading.catalog().table(tableId).ifPresent(table -> {
                     List<Sample> samples = readySamples(table, reading);
@@ -65,6 +74,34 @@ final class Analyst {
                         var _ = read(table, samples.get(random.nextInt(samples.size())), at);
                     }
                 }));
+    }
+
+    /** Replicas must be exact at an offer, whether or not it is confirmed. */
+    private void actAt(long tableId, WatermarkOffers.Offer offer) {
+        offer.reading().catalog().table(tableId).ifPresent(table -> {
+            List<Sample> samples = readySamples(table, offer.reading());
+            if (!samples.isEmpty()) {
+                var _ = read(table, samples.get(random.nextInt(samples.size())), offer.watermark());
+                var _ = confirm(tableId, offer);
+            }
+        });
+    }
+
+    /** Records the offer as a read of the watermark that begins now, if the keeper confirms it. */
+    CompletableFuture<Boolean> confirm(long tableId, WatermarkOffers.Offer offer) {
+        long invokedNanos = history.nowNanos();
+        return offer.confirmation().thenApply(confirmed -> {
+            history.count(confirmed.isPresent() ? "offers.confirmed" : "offers.refused");
+            confirmed.ifPresent(reading -> record(tableId, invokedNanos, offer.watermark(), reading));
+            return confirmed.isPresent();
+        });
+    }
+
+    /** Only one analyst of a gateway may ask. */
+    WatermarkOffers offers() {
+        offers.keySet().retainAll(List.of(gateway.agent()));
+        return offers.computeIfAbsent(
+                gateway.agent(), agent -> new WatermarkOffers(gateway.process(), agent, reader()));
     }
 
     /** Reads the 100% samples of these tables at one watermark, as a query that joins them would. */
@@ -107,16 +144,19 @@ final class Analyst {
                     .table(tableId)
                     .filter(table -> !readySamples(table, reading).isEmpty())
                     .isPresent()) {
-                long watermark = reading.watermark(tableId);
-                history.add(new WatermarkRead(
-                        tableId,
-                        history.since(invokedNanos),
-                        watermark,
-                        reading.maxAgeMicros(watermark),
-                        reading.catalog().state().getForcedAt()));
+                record(tableId, invokedNanos, reading.watermark(tableId), reading);
             }
             return reading;
         });
+    }
+
+    private void record(long tableId, long invokedNanos, long watermark, WatermarkReading reading) {
+        history.add(new WatermarkRead(
+                tableId,
+                history.since(invokedNanos),
+                watermark,
+                reading.maxAgeMicros(watermark),
+                reading.catalog().state().getForcedAt()));
     }
 
     /** Reads every replica of every shard, and says whether all that serve reads answered. */

@@ -77,6 +77,14 @@ public final class Workload {
         return history;
     }
 
+    Analyst analystAt(SimulatedNode gateway) {
+        return clients.stream()
+                .filter(client -> client.gateway().equals(gateway))
+                .findFirst()
+                .orElseThrow()
+                .analyst();
+    }
+
     /** Creates a table of even tablets and shards, with samples, and waits until they are ready. */
     public void createTable(String name, int tablets, int shards, String... rates) {
         var _ = world.await(beginTable(name, tablets, shards));

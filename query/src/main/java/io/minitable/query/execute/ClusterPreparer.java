@@ -5,17 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.core.Rate;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.tree.Table;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Prepares queries for the samples that the cluster has now, and for their present sizes. Any thread may call. */
-record ClusterPreparer(Cluster cluster, WatermarkReader watermarks, Preparer preparer, long maxDimensionRows) {
+record ClusterPreparer(
+        Cluster cluster, WatermarkReader watermarks, WatermarkOffers offers, Preparer preparer, long maxDimensionRows) {
     /** A query of samples takes its panel's plan, if that has one. */
     PreparedQuery prepare(PanelQuery query, QueryContext context) {
         if (context.settings().sample() == null) {
@@ -53,11 +56,15 @@ record ClusterPreparer(Cluster cluster, WatermarkReader watermarks, Preparer pre
                         .noneMatch(known -> known.sampleRates().contains(Rate.WHOLE))) {
             return OptionalLong.empty();
         }
-        WatermarkReading reading = new WatermarkChoice(
-                        watermarks,
-                        Map.of(table, requireNonNull(context.settings().sample())),
-                        context)
-                .current();
+        // A size is only a hint, and the query's own watermark must show the sample ready.
+        WatermarkReading reading = offers.latest(List.of(table.id()))
+                .map(WatermarkOffers.Offer::reading)
+                .filter(offered -> offered.isReady(table.id(), Rate.WHOLE))
+                .orElseGet(() -> new WatermarkChoice(
+                                watermarks,
+                                Map.of(table, requireNonNull(context.settings().sample())),
+                                context)
+                        .current());
         long rows = reading.approximateRows(table.id(), Rate.WHOLE);
         return reading.isReady(table.id(), Rate.WHOLE) && rows <= maxDimensionRows
                 ? OptionalLong.of(rows)

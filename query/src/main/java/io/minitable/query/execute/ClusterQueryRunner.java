@@ -13,6 +13,7 @@ import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
@@ -46,6 +47,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         MeterRegistry meters = environment.meters();
         var engines = new Engines(directory, environment.memory(), settings, meters);
         var watermarks = new WatermarkReader(environment, cluster);
+        var offers = new WatermarkOffers(environment, cluster, watermarks);
         var samples = new SampleFetcher(environment.rpc(), engines.spools(), meters);
         var source = new SourceReader(environment, cluster, client, engines.spools());
         this.panels =
@@ -53,6 +55,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.services = new QueryServices(
                 cluster,
                 watermarks,
+                offers,
                 samples,
                 source,
                 new TailFetcher(environment, cluster, client),
@@ -66,6 +69,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                 new ClusterPreparer(
                         cluster,
                         watermarks,
+                        offers,
                         new Preparer(meters),
                         settings.orZero().count("gateway.dimension_rows", 3_000_000)),
                 new PlanRunner(environment, engines, samples, source, watermarks),

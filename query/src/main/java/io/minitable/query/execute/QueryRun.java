@@ -150,6 +150,7 @@ final class QueryRun implements AutoCloseable {
     /** Whether the try for a younger answer goes on after a failure. */
     private boolean isWorthAnotherAttempt(MinitableException failure) {
         return failure instanceof ShardWork.Aged
+                || failure instanceof WatermarkChoice.Unconfirmed
                 || (failure.is(QueryMethods.DECLINED) && attempts().isWorthARebuild());
     }
 
@@ -166,7 +167,20 @@ final class QueryRun implements AutoCloseable {
             }
             return new Exact(isDated ? exact.readDated(query, allowanceMillis, context) : exact.read(query, context));
         } catch (MinitableException failure) {
-            return new Failed(failure);
+            return new Failed(onceConfirmed(failure));
+        }
+    }
+
+    /** An error in the rows, or a refusal by them, shows the sample at its watermark as an answer does. */
+    private MinitableException onceConfirmed(MinitableException failure) {
+        try {
+            if (samples != null
+                    && RetryCause.of(failure).filter(RetryCause::isOfServers).isEmpty()) {
+                var _ = attempts().confirmedView();
+            }
+            return failure;
+        } catch (MinitableException unconfirmed) {
+            return unconfirmed;
         }
     }
 
@@ -187,9 +201,11 @@ final class QueryRun implements AutoCloseable {
                     PreparedQuery planned = hasRoom ? surveyed : surveyed.withoutRoom();
                     // 4. Compute the sides of joins, and have every shard answer at the watermark.
                     Relation finalQuery = plans.read(planned, view, execution, reading);
-                    // 5. Check for bias, compute the first rows, and judge their age.
+                    // 5. Wait for the keeper's word, if the watermark was only offered.
+                    SampleView confirmed = attempts().confirmedView().orElseThrow();
+                    // 6. Check for bias, compute the first rows, and judge their age.
                     PlanRunner.Answered done =
-                            plans.finish(planned, finalQuery, view, allowanceMillis, execution, reading);
+                            plans.finish(planned, finalQuery, confirmed, allowanceMillis, execution, reading);
                     return new Answered(done.answer(), done.freshness());
                 }));
     }
@@ -210,7 +226,8 @@ final class QueryRun implements AutoCloseable {
 
     private Samples awaitSamples() {
         refuseUnsampledColumns();
-        var choice = new WatermarkChoice(services.watermarks(), query.origins().rates(), context);
+        var choice =
+                new WatermarkChoice(services.watermarks(), query.origins().rates(), context).taking(services.offers());
         TailFetcher.Scans tails = choice.readingAheadOf(() -> services.tails()
                 .awaitScans(
                         query.estimates().inquiry(),
@@ -218,7 +235,6 @@ final class QueryRun implements AutoCloseable {
                         context.settings().maxStaleness(),
                         context.cancellation()));
         tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
-        choice.awaitEarlierReads();
         PanelCost cost = asked.costAt(query.origins().largestRate());
         return new Samples(tails, new SampleAttempts(services.admission(), cost, choice, context));
     }
@@ -235,6 +251,10 @@ final class QueryRun implements AutoCloseable {
             case OVERFLOW -> prepareAgain();
             case AGE_UNDERSTATED -> allowanceMillis = ((AnswerAge.Understated) failure).allowanceMillis();
             case NO_ROOM -> hasRoom = false;
+            case UNCONFIRMED -> {
+                releaseSource();
+                attempts().close();
+            }
             case AGED -> {
                 releaseSource();
                 attempts().aged();

@@ -4,12 +4,14 @@ import io.minitable.query.fetch.SampleFetcher;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkReader;
 
 /** The parts of a gateway that all its queries share. {@link ClusterQueryRunner} makes them, and none of them calls it back. */
 record QueryServices(
         Cluster cluster,
         WatermarkReader watermarks,
+        WatermarkOffers offers,
         SampleFetcher samples,
         SourceReader source,
         TailFetcher tails,

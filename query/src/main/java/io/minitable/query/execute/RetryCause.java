@@ -24,6 +24,8 @@ enum RetryCause {
     NO_ROOM(1),
     /** The attempt took so long that its answer would be stale. */
     OUTLASTED(3),
+    /** The keeper did not confirm the watermark that it had offered. The query then takes no more offers. */
+    UNCONFIRMED(Integer.MAX_VALUE),
     /** It waited long for another query's fetch of the same groups. {@link SampleAttempts} bounds these. */
     AGED(Integer.MAX_VALUE),
     /** A shard would not run it on the terms of its lane. The limit on waiting bounds these. */
@@ -41,6 +43,11 @@ enum RetryCause {
         return maxRetries;
     }
 
+    /** Whether it says nothing of the rows at the attempt's watermark. */
+    boolean isOfServers() {
+        return this == UNCONFIRMED || this == OUTLASTED || this == AGED || this == DECLINED || this == UNANSWERED;
+    }
+
     /** Empty if the failure is the query's result. */
     static Optional<RetryCause> of(MinitableException failure) {
         return Optional.ofNullable(
@@ -48,6 +55,7 @@ enum RetryCause {
                     case SourceChanged _ -> SOURCE_CHANGED;
                     case AnswerAge.Understated _ -> AGE_UNDERSTATED;
                     case Rounds.NoRoom _ -> NO_ROOM;
+                    case WatermarkChoice.Unconfirmed _ -> UNCONFIRMED;
                     case ShardWork.Aged _ -> AGED;
                     case Freshness.Outlasted _ -> OUTLASTED;
                     case SampleFetcher.Unanswered _ -> UNANSWERED;

@@ -9,6 +9,7 @@ import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.Trace;
+import io.minitable.rpc.cluster.WatermarkOffers.Offer;
 import io.minitable.scheduling.Lane;
 import io.minitable.scheduling.Turns;
 import java.time.Duration;
@@ -75,6 +76,10 @@ final class SampleAttempts implements AutoCloseable {
 
     private Turns.@Nullable Turn turn;
     private @Nullable SampleView view;
+
+    /** The offer that the view is from, until it is confirmed. */
+    private @Nullable Offer offer;
+
     private boolean isBuilder;
     private boolean isFirstOfFamily;
 
@@ -114,6 +119,23 @@ final class SampleAttempts implements AutoCloseable {
         return view;
     }
 
+    /**
+     * The same, once nothing can take its watermark back. Fails with {@link WatermarkChoice.Unconfirmed}. Without an attempt under way there
+     * is nothing to confirm, and it is empty.
+     */
+    Optional<SampleView> confirmedView() {
+        if (offer != null && view != null) {
+            Offer offered = offer;
+            SampleView begun = view;
+            Supplier<SampleView> wait = () -> choice.confirmed(offered, begun);
+            view = lane.isCheap() && !offered.confirmation().isDone()
+                    ? requireNonNull(turn).aside(wait)
+                    : wait.get();
+            offer = null;
+        }
+        return Optional.ofNullable(view);
+    }
+
     private SampleView begin() {
         WatermarkChoice.Chosen chosen = choice.choose(unanswered);
         if (choice.fixed().isPresent()) {
@@ -134,6 +156,10 @@ final class SampleAttempts implements AutoCloseable {
                 purpose = Purpose.ANSWER;
                 lane = chooseLane();
             }
+        }
+        if (lane.givesWay()) {
+            // It would gain little, and a refusal could double its cost.
+            choice.takeNoMoreOffers();
         }
         Turns queue = turnsIn(lane);
         admission.requireNoBacklog(
@@ -156,6 +182,7 @@ final class SampleAttempts implements AutoCloseable {
         if (agings < MAX_AGINGS && ownSnapshot().isEmpty() && context.trace().equals(Trace.NONE)) {
             work.limitQueueing(Duration.ofMillis(OLD_MILLIS).plusNanos(2 * cost.rerunNanos()));
         }
+        offer = chosen.offer();
         return choice.viewAt(chosen, work);
     }
 
@@ -337,6 +364,7 @@ final class SampleAttempts implements AutoCloseable {
             cost.reran(view.work().spent().totalNanos());
         }
         view = null;
+        offer = null;
         if (turn != null) {
             turn.close();
             turn = null;

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Comparators;
@@ -10,6 +11,8 @@ import io.minitable.core.SqlState;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkOffers;
+import io.minitable.rpc.cluster.WatermarkOffers.Offer;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.tree.Table;
@@ -17,12 +20,16 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the watermark for each attempt at one query. */
+/**
+ * Chooses the watermark for each attempt at one query. It takes the keeper's {@linkplain WatermarkOffers offer} if that will do as it is.
+ * Whatever needs a wait or an error is decided by linearizable reads.
+ */
 final class WatermarkChoice {
     /** However small the staleness limit, servers get this long to answer. */
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
@@ -52,8 +59,31 @@ final class WatermarkChoice {
 
     private final long patienceNanos;
 
-    /** A watermark, and a reading in which every table has reached it. */
-    record Chosen(WatermarkReading reading, long watermark) {}
+    /** Null once the query takes no more of them. */
+    private @Nullable WatermarkOffers offers;
+
+    private boolean hasAwaitedEarlierReads;
+
+    /** That of the latest view, when its attempt began. */
+    private @Nullable Freshness firstFreshness;
+
+    /** A watermark, and a reading in which every table has reached it, or else the offer that it is from. */
+    record Chosen(
+            WatermarkReading reading,
+            long watermark,
+            @Nullable Offer offer) {
+        Chosen(WatermarkReading reading, long watermark) {
+            this(reading, watermark, null);
+        }
+    }
+
+    /** The keeper has not confirmed the offer at which an attempt has read. The next attempt asks it first. */
+    @SuppressWarnings("serial")
+    static final class Unconfirmed extends MinitableException {
+        private Unconfirmed() {
+            super(SqlState.UNAVAILABLE, "the watermark keeper has not confirmed its offer", null);
+        }
+    }
 
     WatermarkChoice(WatermarkReader reader, Map<Table.Stored, Rate> rates, QueryContext context) {
         this.reader = reader;
@@ -63,6 +93,49 @@ final class WatermarkChoice {
         this.settings = context.settings();
         // A tenth is kept back, so that the error arrives within the limit.
         this.patienceNanos = patienceOf(settings).toNanos() * 9 / 10;
+    }
+
+    /** For a caller that shows nothing of an attempt until it is {@link #confirmed}. A block's snapshot of the source limits its watermark in other ways. */
+    WatermarkChoice taking(WatermarkOffers source) {
+        offers = fixed().isEmpty() && context.snapshot() == null ? source : null;
+        return this;
+    }
+
+    void takeNoMoreOffers() {
+        offers = null;
+    }
+
+    private Optional<Chosen> offered() {
+        long least = Math.max(settings.minWatermark().orElse(0), context.seen().highest());
+        return Optional.ofNullable(offers)
+                .flatMap(source -> source.latest(tableIds))
+                .filter(offer -> offer.watermark() >= least
+                        && !Freshness.now(offer.reading(), offer.watermark(), settings)
+                                .isStale()
+                        && rates.entrySet().stream()
+                                .allMatch(read -> isReady(
+                                        offer.reading(),
+                                        read.getKey().id(),
+                                        new Sample(read.getKey().by(), read.getValue()))))
+                .map(offer -> new Chosen(offer.reading(), offer.watermark(), offer));
+    }
+
+    /** Blocks for the view of an attempt that began at an offer, with the keeper's word for it. Fails with {@link Unconfirmed}. */
+    SampleView confirmed(Offer offer, SampleView view) {
+        Optional<WatermarkReading> reading;
+        try {
+            reading = context.cancellation().await(offer.confirmation());
+        } catch (MinitableException unanswered) {
+            context.cancellation().check();
+            takeNoMoreOffers();
+            throw new Unconfirmed();
+        }
+        if (reading.isEmpty()) {
+            takeNoMoreOffers();
+            renewPatience();
+            throw new Unconfirmed();
+        }
+        return viewAt(reading.get(), view.watermark(), view.work(), requireNonNull(firstFreshness));
     }
 
     /** How long a query waits for servers that do not answer. */
@@ -85,7 +158,7 @@ final class WatermarkChoice {
     /** The watermark for a query that has waited for its turn. That time is not held against the servers. */
     Chosen afterWait(Duration wait, Chosen before, @Nullable MinitableException earlier) {
         patienceStartNanos += wait.toNanos();
-        return wait.compareTo(NEGLIGIBLE_WAIT) < 0 ? before : choose(earlier);
+        return wait.compareTo(NEGLIGIBLE_WAIT) < 0 && before.offer == null ? before : choose(earlier);
     }
 
     OptionalLong fixed() {
@@ -94,14 +167,14 @@ final class WatermarkChoice {
 
     /** Does something that must come before the watermark, and reads that meanwhile. If it takes long, the reading is dropped as too old. */
     <T> T readingAheadOf(Supplier<T> wait) {
-        CompletableFuture<WatermarkReading> reading = fixed().isPresent()
-                ? new CompletableFuture<>()
-                : reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()));
+        boolean reads = fixed().isEmpty() && offered().isEmpty();
+        CompletableFuture<WatermarkReading> reading =
+                reads ? reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining())) : new CompletableFuture<>();
         CompletableFuture<Long> readNanos = reading.handle((_, _) -> System.nanoTime());
         T result = wait.get();
         startNanos = System.nanoTime();
         renewPatience();
-        if (fixed().isEmpty() && startNanos - readNanos.getNow(startNanos) < NEGLIGIBLE_WAIT.toNanos()) {
+        if (reads && startNanos - readNanos.getNow(startNanos) < NEGLIGIBLE_WAIT.toNanos()) {
             justRead = requireReady(context.cancellation().await(reading));
         }
         return result;
@@ -122,11 +195,12 @@ final class WatermarkChoice {
      * Waits until the tables have reached the watermark that this connection last got from others. An analyst who has asked
      * for marked answers in place of refusals is kept waiting only briefly.
      */
-    void awaitEarlierReads() {
+    private void awaitEarlierReads() {
         OptionalLong awaited = context.seen().awaitedBy(tableIds);
-        if (awaited.isEmpty() || fixed().isPresent()) {
+        if (awaited.isEmpty() || fixed().isPresent() || hasAwaitedEarlierReads) {
             return;
         }
+        hasAwaitedEarlierReads = true;
         long earlier = awaited.getAsLong();
         WatermarkReading reading = justRead == null ? current() : justRead;
         long endNanos = settings.markStale() ? startNanos + catchUpNanos() : giveUpNanos();
@@ -158,6 +232,11 @@ final class WatermarkChoice {
 
     /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
     Chosen choose(@Nullable MinitableException earlier) {
+        Optional<Chosen> offered = justRead == null ? offered() : Optional.empty();
+        if (offered.isPresent()) {
+            return offered.get();
+        }
+        awaitEarlierReads();
         Chosen chosen = choose(justRead == null ? current() : justRead);
         justRead = null;
         Freshness freshness = Freshness.now(chosen.reading, chosen.watermark, settings);
@@ -209,10 +288,16 @@ final class WatermarkChoice {
         return new Chosen(reach(reading, watermark, "the watermark asked for"), watermark);
     }
 
+    /** The confirmation of an offer is asked for now, so that it runs beside the attempt. */
     SampleView viewAt(Chosen chosen, ShardWork work) {
-        WatermarkReading reading = chosen.reading;
-        long watermark = chosen.watermark;
-        Freshness first = Freshness.now(reading, watermark, settings);
+        if (chosen.offer != null) {
+            var _ = chosen.offer.confirmation();
+        }
+        firstFreshness = Freshness.now(chosen.reading, chosen.watermark, settings);
+        return viewAt(chosen.reading, chosen.watermark, work, firstFreshness);
+    }
+
+    private SampleView viewAt(WatermarkReading reading, long watermark, ShardWork work, Freshness first) {
         return new SampleView(
                 reading,
                 watermark,

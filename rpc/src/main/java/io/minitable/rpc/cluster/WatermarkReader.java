@@ -1,9 +1,11 @@
 package io.minitable.rpc.cluster;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.WatermarkReply;
 import io.minitable.protocol.WatermarkRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Method;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +77,7 @@ public final class WatermarkReader {
                 .setMinimum(minimum)
                 .setWaitMillis((int) wait.toMillis())
                 .build();
-        return call(request, wait.multipliedBy(2))
+        return call(KeeperMethods.READ_WATERMARKS, request, wait.multipliedBy(2))
                 .exceptionally(_ -> latest)
                 .thenComposeAsync(next -> poll(next, tableIds, minimum, deadlineNanos), loop);
     }
@@ -90,7 +92,10 @@ public final class WatermarkReader {
         batchInFlight = true;
         SortedSet<Long> tableIds = new TreeSet<>();
         batch.forEach(waiter -> tableIds.addAll(waiter.tableIds));
-        call(WatermarkRequest.newBuilder().addAllTableIds(tableIds).build(), ATTEMPT)
+        call(
+                        KeeperMethods.READ_WATERMARKS,
+                        WatermarkRequest.newBuilder().addAllTableIds(tableIds).build(),
+                        ATTEMPT)
                 .whenCompleteAsync(
                         (reading, failure) -> {
                             batchInFlight = false;
@@ -106,14 +111,15 @@ public final class WatermarkReader {
                         loop);
     }
 
-    private CompletableFuture<WatermarkReading> call(WatermarkRequest request, Duration timeout) {
+    CompletableFuture<WatermarkReading> call(
+            Method<WatermarkRequest, WatermarkReply> method, WatermarkRequest request, Duration timeout) {
         long sentNanos = loop.nanoTime();
         long knownEra = cluster.clock().bounds().era();
         long knownVersion = cluster.catalog().version();
         WatermarkRequest dated = request.toBuilder()
                 .setReachedMicros(cluster.clock().lowerBoundMicros())
                 .build();
-        return controllers.call(KeeperMethods.READ_WATERMARKS, dated, timeout).thenCompose(reply -> {
+        return controllers.call(method, dated, timeout).thenCompose(reply -> {
             if (reply.getCatalogVersion() < knownVersion) {
                 throw SqlState.UNAVAILABLE.error(
                         "these controllers are behind this node: they were restored, or given up by a force");

@@ -8,7 +8,7 @@ import io.minitable.protocol.WatermarkReply;
 import java.util.OptionalLong;
 import java.util.Set;
 
-/** The keeper's answer to one linearizable read. Immutable, so any thread may use it. */
+/** The keeper's answer to one linearizable read, or what it has {@linkplain WatermarkOffers offered}. Immutable, so any thread may use it. */
 public final class WatermarkReading {
     private final WatermarkReply reply;
     private final Catalog catalog;
@@ -21,6 +21,10 @@ public final class WatermarkReading {
         this.reply = reply;
         this.catalog = catalog;
         this.clock = clock;
+    }
+
+    WatermarkReply reply() {
+        return reply;
     }
 
     /** A catalog at least as new as the watermarks, from which to take the shards. */

@@ -9,6 +9,7 @@ import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.WatermarkReply;
 import io.minitable.protocol.WatermarkRequest;
+import io.minitable.protocol.WatermarkWatch;
 import io.minitable.rpc.Method;
 
 /** What the keepers of watermarks and histories serve, on the controllers' leader. */
@@ -19,6 +20,16 @@ public final class KeeperMethods {
     /** Queries call it through a {@link io.minitable.rpc.cluster.WatermarkReader}. */
     public static final Method<WatermarkRequest, WatermarkReply> READ_WATERMARKS =
             Method.live("keeper.read_watermarks", WatermarkRequest.parser(), WatermarkReply.parser());
+
+    /** These three are for {@link io.minitable.rpc.cluster.WatermarkOffers}. Gateways serve {@code OFFER}. */
+    public static final Method<WatermarkWatch, Empty> WATCH =
+            Method.live("keeper.watch", WatermarkWatch.parser(), Empty.parser());
+
+    public static final Method<WatermarkReply, Empty> OFFER =
+            Method.live("keeper.offer", WatermarkReply.parser(), Empty.parser());
+
+    public static final Method<WatermarkRequest, WatermarkReply> CONFIRM =
+            Method.live("keeper.confirm", WatermarkRequest.parser(), WatermarkReply.parser());
 
     /** The state of every table's samples, for {@code minitable.samples} and {@code cluster status}. */
     public static final Method<Empty, SampleStatusReply> SAMPLE_STATUS =
