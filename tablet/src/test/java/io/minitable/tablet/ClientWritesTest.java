@@ -46,6 +46,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,25 @@ class ClientWritesTest {
         assertThat(syncs.count() - syncsBefore).as("125 turns and 20 ticks").isLessThan(125 + 3 * 20);
         cluster.world.runFor(Duration.ofSeconds(1));
         assertThat(outcomes(List.of(table.write(put(0))))).containsOnly("applied");
+    }
+
+    @Test
+    void aWriteWhoseRowIsNotLoadedByItsLongTurnWaitsForNoSecondOne() {
+        cluster.leader(0).process.setMaxWorkTime(name -> name.equals("tablet-load"), Duration.ofMillis(2));
+        List<Table> writers = manyWriters();
+        var nanos = new LongSummaryStatistics();
+        for (int key = 2; key < 4_002; key++) {
+            long startNanos = cluster.world.nowNanos();
+            var result = writers.get(key % writers.size()).write(Write.delete(key(key)));
+            if (key > 2_002) {
+                var _ = result.thenRun(() -> nanos.accept(cluster.world.nowNanos() - startNanos));
+            }
+            cluster.world.runFor(Duration.ofNanos(500_000));
+        }
+
+        assertThat(Duration.ofNanos((long) nanos.getAverage()))
+                .as("on virtual time, where a second turn makes it 9.7 ms")
+                .isLessThan(Duration.ofMillis(9));
     }
 
     @Test

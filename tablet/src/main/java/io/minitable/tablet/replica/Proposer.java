@@ -138,11 +138,10 @@ public final class Proposer {
         isUrgent = !canWait || (isUrgent && !waiting.isEmpty());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
         turns.track(result, request.getAwaited(), !canWait);
-        // A request that is read in a long turn has waited for that already, and would miss it by the time that its
-        // rows take.
-        if (isLarge || (turns.takesLongTurns() && !rows.loaded().isDone())) {
+        if (isLarge) {
             rows.loaded().thenRun(this::drainNext);
         }
+        awaitLongTurn();
         rows.loaded().thenRun(this::drainSoon);
     }
 
@@ -280,19 +279,32 @@ public final class Proposer {
         if (waiting.isEmpty()) {
             return;
         }
-        if (turns.takesLongTurns() && !awaitsLongTurn) {
-            awaitsLongTurn = true;
-            turns.atNextLongTurn(() -> {
-                awaitsLongTurn = false;
-                drain();
-            });
-        }
+        awaitLongTurn();
         if ((isUrgent || !awaitsLongTurn) && !awaitsTurn) {
             awaitsTurn = true;
             turns.atNextTurn(() -> {
                 awaitsTurn = false;
                 drain();
             });
+        }
+    }
+
+    private void awaitLongTurn() {
+        if (turns.takesLongTurns() && !awaitsLongTurn) {
+            awaitsLongTurn = true;
+            turns.atNextLongTurn(this::takeLongTurn);
+        }
+    }
+
+    /** A request that has just been read lacks its rows, unless they were in memory. It follows as soon as it has them, in time for the sync. */
+    private void takeLongTurn() {
+        awaitsLongTurn = false;
+        drain();
+        for (Waiting late : waiting) {
+            if (!late.loaded().isDone()) {
+                keeper.loader().handOver();
+                late.loaded().thenRun(this::drainNext);
+            }
         }
     }
 

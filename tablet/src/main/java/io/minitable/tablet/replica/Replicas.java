@@ -102,7 +102,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.store = keeper.store();
         this.pace = new TransferPace(environment, keeper);
         this.turns = new ProposalTurns(environment, clock, settings.proposalInterval());
-        keeper.loader().hurryWhile(() -> turns.isHurried() || turns.takesLongTurns());
+        keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
         this.drainTurns = new DrainTurns(environment.loop());

@@ -144,7 +144,11 @@ public final class RowLoader {
         return found.map(row -> new PackedEdits.Edit(row.value())).orElse(null);
     }
 
-    private void handOver() {
+    /** Starts the reads that have been waiting for others to join them. */
+    public void handOver() {
+        if (wanted.isEmpty()) {
+            return;
+        }
         List<HeldRows.Row> turn = wanted;
         wanted = new ArrayList<>();
         int rowsATask = Math.max(MIN_ROWS_A_TASK, Math.ceilDiv(turn.size(), TASKS_A_TURN));
