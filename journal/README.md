@@ -143,6 +143,7 @@ specification that it was built to. None of them is in this repository.
 - [Columns generated from the key](generated-columns.md)
 - [Looking keys up in joins](drilling-down.md)
 - [Saved results, temporary tables and owners](saved-results.md)
+- [Keeping a table's history](table-history.md)
 - [Percentile tables, patterns and other missing SQL](missing-sql.md)
 
 **Running it**

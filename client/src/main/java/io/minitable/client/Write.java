@@ -33,7 +33,7 @@ public record Write(
         @Nullable ColumnsMark columnsMark) {
     /** Bad bytes are thrown here, since a server would refuse the whole request that they share with other writes. */
     public Write {
-        requireAtMost("a key", key.bytes().length, Key.MAX_BYTES);
+        requireAtMost("a key", key.bytes().length, Key.MAX_STORED_BYTES);
         requireAtMost("a row", value.size(), RowValue.MAX_BYTES);
         var _ = key.hash();
         var _ = RowValue.cellCount(value);

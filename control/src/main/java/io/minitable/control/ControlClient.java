@@ -17,6 +17,7 @@ import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ChangeHistory;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CreateTable;
@@ -326,6 +327,11 @@ public final class ControlClient {
 
     public CompletableFuture<String> dropSample(String table, Rate rate, String... by) {
         return change(CatalogChange.newBuilder().setDropSample(sample(table, rate, by)));
+    }
+
+    /** Fails with 40001 if a copy has been overtaken. */
+    public CompletableFuture<String> changeHistory(ChangeHistory.Builder change) {
+        return change(CatalogChange.newBuilder().setChangeHistory(change));
     }
 
     /** Fails with 42710 if the name is taken. */

@@ -41,6 +41,8 @@ public enum Gate {
     /** Columns that samples leave out. */
     UNSAMPLED_COLUMNS(6),
 
+    /** Tables that keep another's sample as it was at past times. */
+    HISTORY(6),
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

@@ -17,6 +17,9 @@ public final class Key implements Comparable<Key> {
 
     public static final int MAX_BYTES = 8 * 1024;
 
+    /** A history's keys have a time before those of its source. */
+    public static final int MAX_STORED_BYTES = MAX_BYTES + 16;
+
     private final byte[] bytes;
 
     private Key(byte[] bytes) {

@@ -77,9 +77,9 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     private List<StoredColumn> nonFiniteInputsOf(Aggregate aggregate) {
         return new GrowthReader(rows, scaling.inquiry())
                 .floatInputsOf(aggregate.arguments().getFirst()).stream()
-                        .filter(column -> scaling.inquiry()
-                                .tail(column)
-                                .map(ColumnTail.Summary::hasInfinite)
+                        .filter(column -> (column.table().isHistory()
+                                        ? scaling.inquiry().limits(column).map(ColumnLimits::hasInfinite)
+                                        : scaling.inquiry().tail(column).map(ColumnTail.Summary::hasInfinite))
                                 .orElse(true))
                         .toList();
     }
@@ -141,10 +141,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Growth growth = growthOf(aggregate);
         Optional<Histogram> table = surveyOf(aggregate, growth);
         Growth.Reach reach = isLow ? growth.below() : growth.above();
-        if (reach == Growth.Reach.UNKNOWN
-                && scaling.inquiry().isGauged()
-                && !scaling.isBySite(rows)
-                && GrowthReader.isUntracked(aggregate.arguments().getFirst(), rows, scaling.inquiry())) {
+        if (reach == Growth.Reach.UNKNOWN && hasOnlyLimits(aggregate)) {
             return withinLimit(aggregate, formula);
         }
         boolean isOfWholeSites = isOfWholeSites(reach);
@@ -201,6 +198,13 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         bound = Numbers.stored(bound, aggregate.type());
         // Whatever the unseen sites hold only adds to amounts that are never negative.
         return lacksRows ? Numbers.onlyIf(Reals.compare(extreme, ">=", 0), bound) : bound;
+    }
+
+    private boolean hasOnlyLimits(Aggregate aggregate) {
+        return scaling.isBySite(rows)
+                ? !scaling.hasSitesOfAnySize(rows)
+                : scaling.inquiry().isGauged()
+                        && GrowthReader.isUntracked(aggregate.arguments().getFirst(), rows, scaling.inquiry());
     }
 
     /** No tail shows the argument's outliers. So the few rows that a sample may lack are taken to lie at the {@link Limits} of the source. */

@@ -3,6 +3,7 @@ package io.minitable.estimate;
 import io.minitable.core.ValueRange;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.types.SqlType;
+import java.util.stream.Stream;
 
 /**
  * What no value of a column lies outside of, in the whole source and at the query's watermark. So the true maximum of any
@@ -11,6 +12,11 @@ import io.minitable.types.SqlType;
  * <p>No row need have either value: they allow for writes since the watermark, and for a while for deleted rows.
  */
 public record ColumnLimits(Constant low, Constant high) {
+    boolean hasInfinite() {
+        return Stream.of(low, high)
+                .anyMatch(end -> end.value() instanceof Number number && !Double.isFinite(number.doubleValue()));
+    }
+
     public static ColumnLimits of(StoredColumn column, ValueRange values) {
         SqlType type = column.table().columns().get(column.position()).type();
         return new ColumnLimits(new Constant(values.low(), type), new Constant(values.high(), type));

@@ -182,7 +182,7 @@ public record Estimates(
         Relation rows = result.relation();
         if (result.shape() == Shape.ROWS || result.shape() == Shape.SELECTION) {
             Lookups.refuseListing(rows);
-            if (scaling.isBySite(rows)) {
+            if (scaling.hasSitesOfAnySize(rows)) {
                 scaling.note(Caveat.SITES);
             }
         } else {

@@ -89,8 +89,11 @@ public final class Inquiry {
         return isSampled.test(scan);
     }
 
+    /** A history has no tails: its tablets hold only sampled rows, and show nothing of the others. */
     Optional<ColumnTail.Summary> tail(StoredColumn column) {
-        columns.add(column);
+        if (!column.table().isHistory()) {
+            columns.add(column);
+        }
         return Optional.ofNullable(findings.tails().get(column));
     }
 

@@ -187,7 +187,7 @@ final class Lookups {
         // An aggregate of sites counts them anyway, and leaves their rows on the shards.
         boolean isAskedAbove = test == Test.ENOUGH_KEYS
                 && estimator.isAggregated()
-                && estimator.scaling().isBySite(found);
+                && estimator.scaling().hasSitesOfAnySize(found);
         return isAskedAbove ? found : Probe.counting(test, found);
     }
 

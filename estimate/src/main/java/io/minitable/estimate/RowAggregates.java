@@ -227,7 +227,7 @@ final class RowAggregates {
                         || Aggregates.quantileOf(aggregate).isPresent())) {
             scaling.missingIntervals().noteAmounts(aggregate);
         }
-        if (scaling.isBySite(input.relation()) && (addsUpAmounts(aggregate) || !areIndependent())) {
+        if (scaling.hasSitesOfAnySize(input.relation()) && (addsUpAmounts(aggregate) || !areIndependent())) {
             scaling.note(Caveat.SITE_TOTALS);
         }
         if (ScaleAggregates.TOTALS.contains(name)) {
@@ -252,7 +252,7 @@ final class RowAggregates {
 
     /** The estimate of a total or a mean, checked as an {@link Extrapolation} if a site counts in it by its size. */
     private Scalar checkedAcrossSites(Aggregate aggregate, Scalar estimate) {
-        if (!isBare() || !scaling.isBySite(input.relation()) || !weighsSitesBySize(aggregate)) {
+        if (!isBare() || !scaling.hasSitesOfAnySize(input.relation()) || !weighsSitesBySize(aggregate)) {
             return estimate;
         }
         Function<Side, Scalar> bound = side -> bounds().of(aggregate.withSide(side), areIndependent());

@@ -40,7 +40,8 @@ record RowKey(List<KeyPart> parts, List<KeyPart> rest, boolean isSampled) {
                         table.by().columns().stream()
                                 .map(position -> KeyPart.of(scan, table.schema(), position))
                                 .toList(),
-                        primary.parts,
+                        // A history has the time first, and the rest of its key is the site.
+                        table.isHistory() ? primary.parts.subList(0, 1) : primary.parts,
                         true);
     }
 

@@ -141,7 +141,7 @@ final class ScaleAggregates {
     }
 
     private boolean needsEnoughSites(Aggregation aggregation) {
-        return !scaling.rate().isWhole() && scaling.isBySite(input.relation()) && hasNoBounds(aggregation);
+        return !scaling.rate().isWhole() && scaling.hasSitesOfAnySize(input.relation()) && hasNoBounds(aggregation);
     }
 
     private Relation withLevelsTested(

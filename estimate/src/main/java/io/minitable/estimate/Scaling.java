@@ -173,6 +173,10 @@ final class Scaling {
                 Stream.of(one, other).flatMap(side -> rowScans(side.relation())).collect(Collectors.toSet()));
     }
 
+    boolean hasSitesOfAnySize(Relation rows) {
+        return rowScans(rows).anyMatch(scan -> scan.hasSitesOfAnySize() && inquiry.isSampled(scan));
+    }
+
     /** Whether the rows were sampled site by site. */
     boolean isBySite(Relation rows) {
         return rowScans(rows).anyMatch(scan -> scan.isBySite() && inquiry.isSampled(scan));

@@ -217,7 +217,7 @@ final class Terms {
     private Optional<Term> total(Aggregate sum, Aggregation outer, Variable column) {
         if (!outer.groupingSets().isEmpty()
                 || padded.contains(column)
-                || Trees.scans(outer).stream().anyMatch(Relation.Scan::isBySite)) {
+                || Trees.scans(outer).stream().anyMatch(Relation.Scan::hasSitesOfAnySize)) {
             return Optional.empty();
         }
         return sumOfGroups(sum, outer.keys().stream().map(Binding::value).toList(), outer.input())

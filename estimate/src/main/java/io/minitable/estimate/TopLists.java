@@ -76,7 +76,7 @@ record TopLists(Lineage groups, Scaling scaling) {
         if (tested.isEmpty()
                 && places < MOST_RUNNERS_UP
                 && scaling.hasBareTotals(groups)
-                && Trees.scans(rows).stream().noneMatch(Relation.Scan::isBySite)) {
+                && Trees.scans(rows).stream().noneMatch(Relation.Scan::hasSitesOfAnySize)) {
             tested = Optional.of(
                     LoneGroups.tested(new Limit(rows, leadersFor(places), 0), requireNonNull(groups.support())));
         }

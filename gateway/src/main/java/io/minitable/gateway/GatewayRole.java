@@ -6,6 +6,7 @@ import io.minitable.client.MinitableClient;
 import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.gateway.backup.Backups;
+import io.minitable.gateway.history.HistorySchedule;
 import io.minitable.gateway.login.Login;
 import io.minitable.gateway.login.Security;
 import io.minitable.gateway.peers.Gateways;
@@ -74,6 +75,7 @@ public final class GatewayRole implements Role {
                 queries,
                 queries.maxRowBytes(),
                 new Backups(environment, cluster, controllers.commands(), client, queries),
+                new HistorySchedule(environment, cluster, client),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         () -> settings.get(LiveSettings.WRITE_SPOOL_DISK),

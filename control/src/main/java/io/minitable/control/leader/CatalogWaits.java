@@ -114,7 +114,7 @@ final class CatalogWaits {
     }
 
     private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
-        if (change.hasCreateSample() || change.hasDropSample()) {
+        if (change.hasCreateSample() || change.hasDropSample() || change.hasChangeHistory()) {
             return Operation.done();
         }
         if (change.hasAlterSettings()) {

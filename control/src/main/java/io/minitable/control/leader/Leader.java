@@ -371,6 +371,7 @@ public final class Leader {
                         .setTable(term.state()
                                 .catalog()
                                 .requireTable(request.getName())
+                                .requireNoHistory()
                                 .descriptor())
                         .setClusterVersion(
                                 term.state().catalog().clusterVersion().number())

@@ -20,6 +20,7 @@ import io.minitable.rpc.cluster.Views;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Renames tables and changes their columns. No row changes: a column keeps its position, its type and what its absent cells mean. */
 final class Alterations {
@@ -43,6 +44,7 @@ final class Alterations {
             put(table.toBuilder().setName(request.getNewName()).setRenamedMicros(nowMicros));
         }
         views.rename(request.getName(), request.getNewName());
+        new HistoryChanges(store).renameSource(request.getName(), request.getNewName());
     }
 
     void addColumn(AddColumn request) {
@@ -144,8 +146,12 @@ final class Alterations {
             altered.putColumnsAddedVersion(before.getColumnsCount(), store.nextVersion());
         }
         table.samples().forEach(sample -> SampleBands.requireHashedColumnsSampled(sample, after));
-        views.dropWithReaders(lostViews);
         TableDescriptor fitted = SampleBands.fitted(altered.setSchema(schema).build());
+        Optional<TableDescriptor> history = new HistoryChanges(store).following(fitted, cascading, nowMicros);
+        history.ifPresent(kept -> cascading.forEach(
+                position -> lostViews.addAll(store.catalog().views().readersOf(kept.getName(), position + 1))));
+        views.dropWithReaders(lostViews);
+        history.ifPresent(store::put);
         if (after.unsampledCells().equals(table.schema().unsampledCells())) {
             put(fitted.toBuilder());
         } else if (fitted.getBandsCount() == 0) {

@@ -37,6 +37,7 @@ final class CatalogChanges {
     private final Alterations alterations;
     private final Generations generations;
     private final RoleChanges roles;
+    private final HistoryChanges histories;
 
     CatalogChanges(CatalogStore store, TabletDirectory directory) {
         this.store = store;
@@ -45,6 +46,7 @@ final class CatalogChanges {
         this.alterations = new Alterations(store, directory, views);
         this.generations = new Generations(store, directory);
         this.roles = new RoleChanges(store);
+        this.histories = new HistoryChanges(store);
     }
 
     /** Returns the table generation that was made or dropped, or 0. */
@@ -57,6 +59,7 @@ final class CatalogChanges {
             requireUnchanged(change.getMeantTable(), store.catalog());
         }
         ownerOf(change).ifPresent(user -> new Ownership(store.catalog(), user).require(change));
+        histories.requireUnharmedBy(change);
         switch (change.getChangeCase()) {
             case CREATE_TABLE -> {
                 return create(change.getCreateTable(), command);
@@ -92,6 +95,7 @@ final class CatalogChanges {
             case DROP_VIEWS -> views.drop(change.getDropViews());
             case CREATE_SAMPLE -> createSample(change.getCreateSample());
             case DROP_SAMPLE -> dropSample(change.getDropSample());
+            case CHANGE_HISTORY -> histories.apply(change.getChangeHistory(), command.getProposedMicros());
             case CREATE_ROLE -> roles.create(change.getCreateRole());
             case ALTER_ROLE -> roles.replace(change.getAlterRole());
             case EDIT_ROLE -> roles.edit(change.getEditRole());
@@ -167,12 +171,18 @@ final class CatalogChanges {
 
     private long create(CreateTable request, ControlCommand.ChangeCatalog placement) {
         store.requireFreeName(request.getName());
+        if (request.hasHistory()) {
+            histories.requireMayStart(request.getHistory());
+        }
         TableDescriptor.Builder table = describe(
                 request, store::nextId, shard -> placement.getShards(shard).getNodesList());
         ownerOf(placement.getChange()).ifPresent(table::setOwner);
         table.setSucceedsId(placement.getChange().getMeantTable().getId());
+        if (request.hasHistory()) {
+            table = histories.started(table.build(), request.getHistory(), placement.getProposedMicros());
+        }
         if (!isRestore(request)
-                && !Messages.schema(request.getSchema()).generatedColumns().isEmpty()) {
+                && !Messages.schema(table.getSchema()).generatedColumns().isEmpty()) {
             // Tablets log the columns of an altered table, and so can refuse keys that do not fit while they have no
             // catalog.
             table.setAlteredVersion(store.nextVersion());

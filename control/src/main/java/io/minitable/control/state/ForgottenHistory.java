@@ -112,6 +112,7 @@ final class ForgottenHistory {
                 both -> reconcileRolesAndViews(
                         both, older.map(LongDivergence::doubts).orElse(List.of())),
                 () -> recallAllRolesAndViews(reminder));
+        new HistoryChanges(store).recall(own, remembered);
         store.listChanges(remembered.state().getChanges());
         DecidedCommits.recall(store, remembered);
         store.listScheduleChanges(remembered.state().getScheduleChangesList());

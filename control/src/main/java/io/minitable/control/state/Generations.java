@@ -7,6 +7,7 @@ import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Views;
+import java.util.List;
 
 /** Passes a table's name to its next generation: an empty one, or one that was filled beside it. Each call returns that one's id. */
 final class Generations {
@@ -73,6 +74,9 @@ final class Generations {
             Views.requireUnread(
                     "table " + old.getName(), store.catalog().views().readersOf(old.getName()));
         }
+        new HistoryChanges(store)
+                .following(successor.toBuilder().setName(old.getName()).build(), List.of(), command.getProposedMicros())
+                .ifPresent(store::put);
         directory.succeed(successor.getId(), old.getId());
         directory.retire(old.getId(), command.getSealFully());
         store.put(successor.toBuilder()

@@ -70,6 +70,9 @@ public record Ownership(Catalog catalog, Owner user) {
             case ALTER_TABLE -> {
                 AlterTable alter = change.getAlterTable();
                 requireOwned(alter.getTable());
+                if (alter.getCascadingColumnsCount() > 0) {
+                    catalog.historyOf(alter.getTable()).ifPresent(history -> requireOwned(history.name()));
+                }
                 alter.getCascadingColumnsList()
                         .forEach(column ->
                                 requireOwnedWithReaders(catalog.views().readersOf(alter.getTable(), column)));

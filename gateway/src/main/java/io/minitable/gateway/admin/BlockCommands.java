@@ -68,14 +68,16 @@ final class BlockCommands {
 
     void truncate(String name) {
         hold(CatalogChange.newBuilder()
-                .setTruncateTable(catalog.requireTable(name).name()));
+                .setTruncateTable(catalog.requireTable(name).requireNoHistory().name()));
     }
 
     /** Views that are made over the table later fail the commit, unless some were dropped with it. */
     void drop(String name, boolean ifExists, boolean cascade) {
         if (ifExists && !catalog.hasRelation(name)) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");
-        } else if (cascade && !catalog.views().readersOf(name).isEmpty()) {
+        } else if (cascade
+                && (!catalog.views().readersOf(name).isEmpty()
+                        || catalog.table(name).filter(Catalog.Table::isHistory).isPresent())) {
             hold(CatalogChange.newBuilder().setDropTableAndViews(name));
         } else {
             hold(CatalogChange.newBuilder().setDropTable(name));

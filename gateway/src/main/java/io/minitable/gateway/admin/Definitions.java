@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER, DROP and TRUNCATE. */
@@ -196,7 +197,8 @@ public final class Definitions {
     }
 
     private void drop(Statement.DropTable drop) {
-        List<String> names = tables(drop.tables(), !drop.ifExists());
+        List<String> named = tables(drop.tables(), !drop.ifExists());
+        List<String> names = drop.cascade() ? withHistoriesFirst(named) : named;
         FormerViews.recordLiterals(context, names);
         Catalog before = context.isInBlock()
                 ? context.confirmedCatalog()
@@ -220,7 +222,18 @@ public final class Definitions {
                 context.session().temporaries().remove(name);
             }
         }
+        names.stream()
+                .filter(name -> !named.contains(name))
+                .forEach(name -> context.session().notice("drop cascades to history " + name));
         noteCascade(before.views().withReaders(names), names);
+    }
+
+    private List<String> withHistoriesFirst(List<String> names) {
+        Catalog catalog = context.newestCatalog();
+        Stream<String> histories = names.stream()
+                .flatMap(name -> catalog.historyOf(name).stream())
+                .map(history -> rights.requireOwned(history.name()));
+        return Stream.concat(histories, names.stream()).distinct().toList();
     }
 
     private void truncate(Statement.Truncate truncate) {
@@ -265,7 +278,7 @@ public final class Definitions {
         if (alter.ifExists() && skipsMissing(catalog, name)) {
             return;
         }
-        Catalog.Table table = catalog.requireTable(name);
+        Catalog.Table table = catalog.requireTable(name).requireNoHistory();
         TableSchema schema = table.schema();
         context.repeatOnlyIn(later -> later.table(name).stream()
                 .allMatch(named ->

@@ -116,6 +116,12 @@ public final class Procedures {
             entry("create_sample", change(List.of(TABLE, RATE, WAIT, BY), Procedures::createSample)),
             entry("drop_sample", change(List.of(TABLE, RATE, BY), Procedures::dropSample)),
             entry(
+                    "keep_history",
+                    new Procedure(List.of(TABLE, RATE, EVERY, KEEP, WAIT), 4, null, Procedures::keepHistory)),
+            entry(
+                    "stop_history",
+                    new Procedure(List.of(TABLE), 1, null, call -> new HistoryCalls(call.context).stop(call.table()))),
+            entry(
                     "split_tablet",
                     change(
                             List.of(TABLE, KEY),
@@ -260,6 +266,16 @@ public final class Procedures {
                         duration(2, Jobs::mostDaysIn),
                         duration(3),
                         optional(4, Instant.class));
+    }
+
+    private Result keepHistory() {
+        return new HistoryCalls(context)
+                .keep(
+                        table(),
+                        Rate.parse(text(1)),
+                        duration(2).orElseThrow(),
+                        duration(3, Jobs::mostDaysIn).orElseThrow(),
+                        waits(4));
     }
 
     private CompletableFuture<String> createSample() {

@@ -109,7 +109,7 @@ final class BackupPlanner {
     private static CatalogState definitionsOf(Catalog catalog) {
         List<TableDescriptor> tables = catalog.tables().stream()
                 .filter(BackupPlanner::isWhole)
-                .map(table -> table.descriptor().toBuilder()
+                .map(table -> withoutHistorysVersion(table)
                         .clearBands()
                         .clearShards()
                         .clearAbandonedTabletIds()
@@ -147,6 +147,14 @@ final class BackupPlanner {
                 .clearTables()
                 .addAllTables(tables)
                 .build();
+    }
+
+    private static TableDescriptor.Builder withoutHistorysVersion(Catalog.Table table) {
+        TableDescriptor.Builder definition = table.descriptor().toBuilder();
+        if (table.isHistory()) {
+            definition.getHistoryBuilder().clearVersion();
+        }
+        return definition;
     }
 
     private static void addRanges(BackupManifest.Builder manifest, List<Catalog.Table> tables, Snapshot snapshot) {

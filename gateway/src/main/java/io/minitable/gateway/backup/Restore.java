@@ -65,6 +65,15 @@ final class Restore implements Work {
             copy.getSchemaBuilder().clearExpiry();
             return new Source(copy.build(), data, stagingName);
         }
+
+        /** A history that comes back by itself is stopped, since its source's name may mean another table now. */
+        Source alone() {
+            TableDescriptor.Builder alone = saved.toBuilder();
+            if (saved.hasHistory()) {
+                alone.getHistoryBuilder().clearSource();
+            }
+            return new Source(alone.build(), data, stagingName);
+        }
     }
 
     Restore(Run run, TabletServers servers, Cluster cluster, ControlClient controllers, RowCounter counter) {
@@ -211,7 +220,7 @@ final class Restore implements Work {
         if (!job.hasTable()) {
             return all;
         }
-        Source only = named(all, job.getTable());
+        Source only = named(all, job.getTable()).alone();
         if (!job.hasNewName()) {
             return List.of(only);
         }

@@ -91,11 +91,11 @@ final class BackupTables {
         return view.session().privilege() == Privilege.ADMIN ? Strings.emptyToNull(text) : null;
     }
 
-    private static @Nullable Instant time(long micros) {
+    static @Nullable Instant time(long micros) {
         return micros == 0 ? null : Micros.toInstant(micros);
     }
 
-    private static @Nullable Interval interval(long micros) {
+    static @Nullable Interval interval(long micros) {
         return micros == 0 ? null : new Interval(0, (int) (micros / MICROS_A_DAY), micros % MICROS_A_DAY);
     }
 }

@@ -4,6 +4,7 @@ import static io.minitable.gateway.statement.Rows.row;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import io.minitable.control.SampleClient;
 import io.minitable.control.SampleProgress;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
@@ -81,6 +82,8 @@ final class ClusterTables {
             BackupTables.JOBS,
             BackupTables.HISTORY,
             BackupTables.SCHEDULES,
+            HistoryTables.HISTORIES,
+            HistoryTables.TIMES,
             table(
                     "users",
                     "name text, kind text, has_password bool",
@@ -112,12 +115,11 @@ final class ClusterTables {
         if (!(table instanceof String name)) {
             return List.of();
         }
+        Catalog.Table found = StatementContext.tableNamedBy(view.catalog(), name);
+        List<SampleClient.Audited> samples =
+                view.await(view.services().controllers().samples().audit(found.name()));
         return Rows.map(
-                view.await(view.services()
-                        .controllers()
-                        .samples()
-                        .audit(StatementContext.tableNamedBy(view.catalog(), name)
-                                .name())),
+                found.isHistory() ? HistoryTables.withCountsChecked(samples, found, view) : samples,
                 audited -> row(
                         audited.rate().toString(),
                         audited.watermark(),

@@ -86,7 +86,9 @@ public final class SessionNamespace implements Namespace {
     private Optional<Table> stored(String inCatalog, Name written) {
         return catalogFor(inCatalog)
                 .table(inCatalog)
-                .map(table -> new Table.Stored(written.name(), table.id(), table.schema()));
+                .map(table -> table.isHistory()
+                        ? Table.Stored.history(written.name(), table.id(), table.schema())
+                        : new Table.Stored(written.name(), table.id(), table.schema()));
     }
 
     private Catalog catalogFor(String relation) {

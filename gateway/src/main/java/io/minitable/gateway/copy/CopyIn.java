@@ -71,8 +71,9 @@ public final class CopyIn {
         this.context = context;
         this.options = CopyOptions.of(copy.options());
         // Once its rows have come, a COPY cannot start again with a newer catalog.
-        Catalog.Table current =
-                context.newestCatalog().requireTable(context.tableInCatalog(requireNonNull(copy.table())));
+        Catalog.Table current = context.newestCatalog()
+                .requireTable(context.tableInCatalog(requireNonNull(copy.table())))
+                .requireNoHistory();
         if (!context.session().owns(current)) {
             context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
         }

@@ -30,6 +30,7 @@ public final class KeyRead {
                 && filter.input() instanceof Relation.Scan scan
                 && scan.table() instanceof Table.Stored table
                 && scan.samplePercent() == null
+                && !table.isHistory()
                 && project.scalars().stream().allMatch(Scalar.Variable.class::isInstance))) {
             return Optional.empty();
         }

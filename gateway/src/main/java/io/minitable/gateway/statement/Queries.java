@@ -55,8 +55,9 @@ public final class Queries {
             List<String> lines;
             try (OwnRows own = OwnRows.of(
                     context, bound.relation(), context.session().settings().reads(), OwnRows.Purpose.QUERY)) {
-                lines = new ArrayList<>(
-                        context.services().queries().explain(own.applyTo(bound), context.queryContext()));
+                lines = new ArrayList<>(context.services()
+                        .queries()
+                        .explain(own.applyTo(bound), context.queryContext().with(context.readsFor(bound))));
             }
             if (analyzes) {
                 lines.addAll(Analysis.of(bound, context));

@@ -2,6 +2,7 @@ package io.minitable.gateway.statement;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.gateway.backup.Backups;
+import io.minitable.gateway.history.HistorySchedule;
 import io.minitable.query.execute.QueryRunner;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.memory.MemoryAccount;
@@ -18,6 +19,7 @@ public record Services(
         QueryRunner queries,
         int maxResultRowBytes,
         Backups backups,
+        HistorySchedule histories,
         SpoolSpace spools,
         MemoryAccount memory,
         SendWindows sendWindows,

@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.query.execute.HistoryRead;
 import io.minitable.query.execute.Notice;
 import io.minitable.query.execute.QueryContext;
 import io.minitable.query.execute.QueryResult;
@@ -330,7 +331,13 @@ public final class StatementContext {
 
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
-        return query(query, session.settings().reads());
+        return query(query, readsFor(query));
+    }
+
+    /** The settings under which a user's query is answered. */
+    ReadSettings readsFor(BoundQuery query) {
+        return HistoryRead.settingsFor(
+                query, session.settings().reads(), services.cluster().catalog());
     }
 
     private Rows query(BoundQuery query, ReadSettings reads) {

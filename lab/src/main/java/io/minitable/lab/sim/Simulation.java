@@ -132,6 +132,18 @@ public final class Simulation {
         return simulation.summary();
     }
 
+    /** Runs a seed's faults while the table's history is kept and read. No disaster strikes. */
+    static Summary runWithHistory(long seed, Consumer<String> trace) {
+        Simulation simulation = new Simulation(seed, hasCommits(seed), trace);
+        var kept = new KeptSample(simulation.cluster, simulation.workload.history(), Operator.TABLE);
+        simulation.startLoad();
+        simulation.steps(STEPS);
+        simulation.settle();
+        kept.finish();
+        simulation.finish();
+        return simulation.summary();
+    }
+
     /** Why the seed fails, if it does. */
     public static Optional<Throwable> failure(long seed, boolean hasCommits) {
         try {

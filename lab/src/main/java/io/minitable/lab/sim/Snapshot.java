@@ -1,5 +1,6 @@
 package io.minitable.lab.sim;
 
+import com.google.protobuf.ByteString;
 import io.minitable.client.Table;
 import io.minitable.client.TabletCall;
 import io.minitable.core.Key;
@@ -52,9 +53,17 @@ final class Snapshot {
     private final long pinId;
     private final long invokedNanos;
     private final Set<String> holders = new TreeSet<>();
+    private final Rate rate;
+    private final Map<Key, ByteString> values = new TreeMap<>();
     private long timestamp;
 
     Snapshot(VirtualProcess process, History history, RandomGenerator random) {
+        this(process, history, random, Rate.WHOLE);
+    }
+
+    /** One that scans only the rows of a sample, as the copy for a table's history does. */
+    Snapshot(VirtualProcess process, History history, RandomGenerator random, Rate rate) {
+        this.rate = rate;
         this.process = process;
         this.history = history;
         this.random = random;
@@ -82,6 +91,11 @@ final class Snapshot {
                     return timestamp;
                 })
                 .whenComplete((_, _) -> release());
+    }
+
+    /** Of the rows that it has read. */
+    Map<Key, ByteString> values() {
+        return values;
     }
 
     private CompletableFuture<List<PinResponse>> stepAll(List<Table> tables, PinStep.Builder step) {
@@ -128,6 +142,7 @@ final class Snapshot {
                 .setTabletId(tablet.getTabletId())
                 .setKeys(tablet.getKeys())
                 .setMaxRows(2 * Workload.KEYS)
+                .setHashes(Messages.of(rate.hashes()))
                 .setPin(PinRef.newBuilder()
                         .setPinId(pinId)
                         .setTabletId(tablet.getTabletId())
@@ -150,21 +165,22 @@ final class Snapshot {
         Map<Key, List<Version>> rows = new TreeMap<>();
         page.getRowsList().forEach(row -> {
             Key key = Key.from(row.getKey());
+            values.put(key, row.getValue());
             rows.computeIfAbsent(key, _ -> new ArrayList<>())
                     .add(Workload.version(key, row.getValue(), row.getCommitTimestamp()));
         });
-        var whole = new Sample(Sampling.ROWS, Rate.WHOLE);
+
         history.addSnapshot(new SampleRead(
                 "a pin of " + replica.getName(),
                 tablet.getTableId(),
                 keys,
-                whole,
+                new Sample(Sampling.ROWS, rate),
                 timestamp,
                 history.nowNanos(),
                 rows,
                 false));
         Workload.keys()
-                .filter(keys::contains)
+                .filter(key -> keys.contains(key) && rate.hashes().contains(key.hash()))
                 .forEach(key -> history.key(tablet.getTableId(), key)
                         .read(
                                 history.since(invokedNanos),

@@ -168,7 +168,13 @@ public final class Workload {
     }
 
     private List<Catalog.Table> openTables(Catalog catalog) {
-        return catalog.tables().stream().filter(table -> !isOfTheBank(table)).toList();
+        return writableTables(catalog).stream()
+                .filter(table -> !isOfTheBank(table))
+                .toList();
+    }
+
+    private static List<Catalog.Table> writableTables(Catalog catalog) {
+        return catalog.tables().stream().filter(table -> !table.isHistory()).toList();
     }
 
     /** Has a gateway reload, truncate or drop the bank's reserves, and says which. */
@@ -185,7 +191,7 @@ public final class Workload {
         if (bank != null) {
             awaitIdle();
         }
-        cluster.catalog().tables().forEach(table -> awaitFresh(table.name()));
+        writableTables(cluster.catalog()).forEach(table -> awaitFresh(table.name()));
     }
 
     /** Starts operations at random instants, until {@link #stop}. */
@@ -212,7 +218,7 @@ public final class Workload {
         if (bank != null) {
             closeBooks();
         }
-        for (Catalog.Table table : cluster.catalog().tables()) {
+        for (Catalog.Table table : writableTables(cluster.catalog())) {
             readAll(table);
             long acknowledged = history.acknowledgedWrites();
             putEveryKey(table);
@@ -303,7 +309,7 @@ public final class Workload {
     public void readEverything() {
         stop();
         awaitIdle();
-        for (Catalog.Table table : cluster.catalog().tables()) {
+        for (Catalog.Table table : writableTables(cluster.catalog())) {
             readAll(table);
         }
     }
@@ -333,7 +339,7 @@ public final class Workload {
         history.sums().close(Long.MIN_VALUE);
         readEverything();
         history.inheritRowsRead();
-        cluster.catalog().tables().forEach(table -> awaitFresh(table.name()));
+        writableTables(cluster.catalog()).forEach(table -> awaitFresh(table.name()));
         if (bank != null) {
             openBooks();
         }
@@ -377,8 +383,7 @@ public final class Workload {
         RandomGenerator random = world.random();
         world.schedule(random.nextLong(2 * meanNanos), () -> act(run, meanNanos));
         Client client = clients.get(random.nextInt(clients.size()));
-        List<Catalog.Table> tables =
-                List.copyOf(client.gateway().agent().catalog().tables());
+        List<Catalog.Table> tables = writableTables(client.gateway().agent().catalog());
         if (client.gateway().isRunning() && !tables.isEmpty()) {
             Catalog.Table table = tables.get(random.nextInt(tables.size()));
             if (random.nextInt(5) == 0) {
@@ -397,7 +402,7 @@ public final class Workload {
         if (connection.isFull()) {
             return;
         }
-        List<Catalog.Table> tables = connection.agent.catalog().tables().stream()
+        List<Catalog.Table> tables = writableTables(connection.agent.catalog()).stream()
                 .filter(other -> isOfTheBank(other) == isOfTheBank(table))
                 .toList();
         int choice = world.random().nextInt(6);

@@ -29,6 +29,7 @@ import java.util.Optional;
  * Runs queries on a cluster. A gateway has one. A query goes down through these steps, and no step calls back to an earlier one:
  *
  * <ol>
+ *   <li>{@link HistoryRead} limits each history that it reads to the times that are whole.
  *   <li>{@link Panels} recognizes it as a repeat, which gives the later steps all that is remembered of it.
  *   <li>{@link SampleChoice} picks samples of rows or by site, if its tables have both.
  *   <li>{@link AutomaticRate} picks the rate, if the session has not.
@@ -86,6 +87,10 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
+        return HistoryRead.answer(bound, context, services.cluster()::catalog, this::answer);
+    }
+
+    private Answer answer(BoundQuery bound, QueryContext context) {
         PanelQuery query = panels.recognize(bound);
         if (context.settings().sample() == null) {
             return QueryRun.answer(services, query, context);
@@ -130,6 +135,10 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
+        return HistoryRead.of(bound, context, services.cluster().catalog()).apply(this::explainKept);
+    }
+
+    private List<String> explainKept(BoundQuery bound, QueryContext context) {
         PanelQuery query = panels.recognize(bound);
         return offerFor(query, context)
                 .map(offer -> SampleChoice.first(query, offer, form -> explainForm(form, context)))

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
                         "Leave out TABLESAMPLE, or SET minitable.sample = 'off'.");
             }
             return new Origin.Sample(new Rate(percent));
+        }
+        if (table.isHistory()) {
+            return new Origin.Sample(Optional.ofNullable(setting).orElseThrow(() -> HistoryRead.notExact(table)));
         }
         if (setting == null) {
             return new Origin.Source();
@@ -130,7 +134,7 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
     /** The columns of each sample by site that is read, such as {@code host}. */
     List<String> sites() {
         return rates().keySet().stream()
-                .filter(table -> !table.by().isRows())
+                .filter(table -> !table.by().isRows() && !table.isHistory())
                 .map(table -> table.by().describe(table.schema()))
                 .distinct()
                 .toList();

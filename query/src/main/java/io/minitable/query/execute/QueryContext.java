@@ -42,6 +42,10 @@ public record QueryContext(
         return new QueryContext(settings.withSample(rate), pin, snapshot, seen, requester, cancellation, trace);
     }
 
+    public QueryContext with(ReadSettings other) {
+        return new QueryContext(other, pin, snapshot, seen, requester, cancellation, trace);
+    }
+
     QueryContext trying(Rate rate) {
         return new QueryContext(settings.trying(rate), pin, snapshot, seen, requester, cancellation, trace);
     }

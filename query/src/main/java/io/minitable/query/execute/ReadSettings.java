@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import com.google.common.collect.Comparators;
 import io.minitable.core.Rate;
 import io.minitable.estimate.Scrutiny;
 import java.time.Duration;
@@ -68,6 +69,16 @@ public record ReadSettings(
         return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, null);
     }
 
+    /** These settings, but an automatic rate reads no larger sample than this, and not the source. */
+    ReadSettings atMost(Rate rate) {
+        if (auto == null) {
+            return this;
+        }
+        Rate ceiling = auto.ceiling == null ? rate : Comparators.min(auto.ceiling, rate);
+        Auto limited = new Auto(auto.maxError, ceiling, auto.isSaved, auto.isBest);
+        return new ReadSettings(sample, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, limited);
+    }
+
     /** These settings with the rate that the automatic one is trying. */
     ReadSettings trying(Rate rate) {
         return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, auto);
@@ -87,6 +98,10 @@ public record ReadSettings(
 
     public ReadSettings allowingLargeScans() {
         return new ReadSettings(sample, maxStaleness, markStale, minWatermark, readAt, true, auto);
+    }
+
+    public ReadSettings withMaxStaleness(Duration most) {
+        return new ReadSettings(sample, most, markStale, minWatermark, readAt, allowLargeScans, auto);
     }
 
     public ReadSettings withMinWatermark(long minimum) {

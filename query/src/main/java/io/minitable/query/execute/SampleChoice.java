@@ -69,6 +69,7 @@ final class SampleChoice {
 
         boolean hasSites() {
             return tables.stream()
+                    .filter(table -> !table.isHistory())
                     .filter(table -> catalog.table(table.id())
                             .filter(known -> known.descriptor().getSiteSamplesCount() > 0)
                             .isPresent())

@@ -2,6 +2,7 @@ package io.minitable.query.fetch;
 
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.Table;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.LiveSettings;
 import io.minitable.core.MinitableException;
@@ -52,6 +53,12 @@ public final class Snapshots {
     /** A snapshot with every write that was acknowledged before the call. The caller closes it. */
     public Snapshot take(List<Wanted> wanted, Cancellation cancellation) {
         return take(wanted, OptionalLong.empty(), cancellation);
+    }
+
+    /** A snapshot of a whole table that is no older than a time which has passed. An idle tablet's own may be that of its last write. */
+    public Snapshot takeSince(long micros, Table table, Cancellation cancellation) {
+        var _ = cancellation.await(TabletVersions.ask(table, Key.EMPTY, micros));
+        return take(List.of(Wanted.whole(table)), cancellation);
     }
 
     /** The snapshot that this gateway or another has handed over. Drains of its servers wait until the caller closes it. */

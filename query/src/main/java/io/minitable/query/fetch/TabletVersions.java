@@ -40,7 +40,7 @@ final class TabletVersions {
         return versions;
     }
 
-    private static CompletableFuture<TabletVersion> ask(Table table, Key key, long completeTo) {
+    static CompletableFuture<TabletVersion> ask(Table table, Key key, long completeTo) {
         return table.call(new TabletCall<>(
                 key,
                 TabletMethods.VERSION,

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Gate;
+import io.minitable.core.ValueRange;
 import io.minitable.estimate.ColumnLimits;
 import io.minitable.estimate.ColumnTail;
 import io.minitable.estimate.Inquiry;
@@ -11,6 +12,7 @@ import io.minitable.estimate.SourceExtremes;
 import io.minitable.estimate.StoredColumn;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.KeptLimits;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -84,10 +87,34 @@ public final class TailFetcher {
                 Patience.of(maxStaleness),
                 cancellation);
         List<Runnable> waits = new ArrayList<>();
-        inquiry.limitedColumns().forEach(column -> waits.add(scans.begin(column, rounds(column, false))));
+        for (StoredColumn column : inquiry.limitedColumns()) {
+            if (column.table().isHistory()) {
+                scans.recorded.put(column, watermark -> recordedLimits(column, watermark));
+            } else {
+                waits.add(scans.begin(column, rounds(column, false)));
+            }
+        }
         inquiry.columns().forEach(column -> waits.add(scans.begin(column, rounds(column, true))));
         waits.forEach(Runnable::run);
         return scans;
+    }
+
+    /** A history's tablets have only sampled rows, so its limits are those that its source had. */
+    private Optional<ValueRange> recordedLimits(StoredColumn column, long watermark) {
+        return cluster.catalog()
+                .table(column.table().id())
+                .flatMap(table -> new KeptLimits(table).of(column.position(), watermark));
+    }
+
+    /** The limits that hold at a timestamp which has just passed. It waits for the tablets' scans as a query does. */
+    public Map<StoredColumn, ColumnLimits> awaitLimits(
+            List<StoredColumn> wanted, long timestamp, Cancellation cancellation) {
+        var scans = new Scans(timestamp, Patience.of(Duration.ZERO), cancellation);
+        wanted.stream()
+                .map(column -> scans.begin(column, rounds(column, false)))
+                .toList()
+                .forEach(Runnable::run);
+        return scans.at(timestamp).limits();
     }
 
     private TailRounds rounds(StoredColumn column, boolean wantsRows) {
@@ -113,6 +140,7 @@ public final class TailFetcher {
         private final Patience patience;
         private final Cancellation cancellation;
         private final List<Answer> answers = new ArrayList<>();
+        private final Map<StoredColumn, LongFunction<Optional<ValueRange>>> recorded = new HashMap<>();
         private boolean isOutdated;
 
         Scans(long wantedSince, Patience patience, Cancellation cancellation) {
@@ -192,6 +220,8 @@ public final class TailFetcher {
                     }
                 });
             }
+            recorded.forEach((column, range) ->
+                    range.apply(watermark).ifPresent(values -> limits.put(column, ColumnLimits.of(column, values))));
             return new SourceExtremes(tails, limits);
         }
 

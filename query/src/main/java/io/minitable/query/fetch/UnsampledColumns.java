@@ -33,6 +33,11 @@ public final class UnsampledColumns {
 
     private static MinitableException refusal(String name, Catalog.Table table, int cell) {
         String column = "column \"" + name + "\" of table \"" + table.name() + "\"";
+        if (table.isHistory()) {
+            return SqlState.FEATURE_NOT_SUPPORTED.error(
+                    column + " is unsampled, or was when one of its times was kept",
+                    "Name the other columns, also in place of *.");
+        }
         return table.schema().unsampledCells().contains(cell)
                 ? SqlState.FEATURE_NOT_SUPPORTED.error(
                         column + " is unsampled, so only the source has it",

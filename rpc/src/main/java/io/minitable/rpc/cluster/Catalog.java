@@ -66,6 +66,19 @@ public final class Catalog {
                     .reduce(schema.unsampledCells(), CellSet::intersection);
         }
 
+        /** Whether its rows are another table's sample at past times. See {@link KeptTimes}. */
+        public boolean isHistory() {
+            return descriptor.hasHistory();
+        }
+
+        /** Fails with 42809 if it is a history, whose rows, columns and samples no user changes. */
+        public Table requireNoHistory() {
+            if (isHistory()) {
+                throw KeptTimes.readOnly(name());
+            }
+            return this;
+        }
+
         /** All its samples, ready or not: those of rows, and then those of each other sampling, smallest first. */
         public List<Sample> samples() {
             return Messages.samples(descriptor);
@@ -144,6 +157,28 @@ public final class Catalog {
 
     public Optional<Table> table(String name) {
         return Optional.ofNullable(byName.get(name));
+    }
+
+    /** The history that is being kept of the table with this name. */
+    public Optional<Table> historyOf(String source) {
+        return tables().stream()
+                .filter(table -> table.isHistory()
+                        && table.descriptor().getHistory().getSource().equals(source))
+                .findFirst();
+    }
+
+    /** Fails with 2BP01 if the table has a history, which must be dropped first, or is one and the drop does not cascade. */
+    public void requireDropSparesHistories(String name, boolean cascades) {
+        historyOf(name).ifPresent(history -> {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "cannot drop table %s because history %s depends on it".formatted(name, history.name()),
+                    "Use DROP ... CASCADE to erase the history too, or CALL minitable.stop_history first to spare it.");
+        });
+        if (!cascades && table(name).filter(Table::isHistory).isPresent()) {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "cannot drop history " + name + ", because its kept times cannot be computed again",
+                    "Use DROP ... CASCADE to erase them.");
+        }
     }
 
     public Optional<Dismissal> dismissalOf(long nodeId) {

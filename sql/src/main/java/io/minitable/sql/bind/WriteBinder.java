@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.sql.bind.BoundWrite.Action;
 import io.minitable.sql.bind.BoundWrite.Assignment;
 import io.minitable.sql.bind.BoundWrite.Delete;
@@ -55,6 +56,9 @@ final class WriteBinder {
                 .filter(Table.Stored.class::isInstance)
                 .map(Table.Stored.class::cast)
                 .orElseThrow(() -> SqlState.INSUFFICIENT_PRIVILEGE.error("\"" + write.table() + "\" is read-only"));
+        if (table.isHistory()) {
+            throw KeptTimes.readOnly(table.name());
+        }
         this.columns = table.schema().columns();
         this.target = context.scan(table, null);
         this.alias = Objects.requireNonNullElse(write.alias(), write.table().name());

@@ -56,6 +56,15 @@ public sealed interface Relation {
             return new Scan(((Table.Stored) table).sampledBy(by), columns, samplePercent);
         }
 
+        /** The sites of a history are its source's keys, which have at most one row for each time. */
+        public boolean hasSitesOfAnySize() {
+            return isBySite() && !isOfHistory();
+        }
+
+        public boolean isOfHistory() {
+            return table instanceof Table.Stored stored && stored.isHistory();
+        }
+
         /** Whether a sample of it has whole sites, instead of rows that were drawn one by one. */
         public boolean isBySite() {
             return table instanceof Table.Stored stored && !stored.by().isRows();

@@ -28,14 +28,25 @@ public sealed interface Table {
      * A user's table. Its columns are the schema's, in order, and then the hidden commit timestamp.
      *
      * @param by which kind of its samples is meant, wherever a sample of it is read
+     * @param isHistory whether it holds another table's sample at past times. Its own tablets then have no more than that sample
      */
-    record Stored(String name, long id, TableSchema schema, Sampling by) implements Table {
+    record Stored(String name, long id, TableSchema schema, Sampling by, boolean isHistory) implements Table {
         public Stored(String name, long id, TableSchema schema) {
             this(name, id, schema, Sampling.ROWS);
         }
 
+        public Stored(String name, long id, TableSchema schema, Sampling by) {
+            this(name, id, schema, by, false);
+        }
+
+        /** A history is sampled by its source's key, which is all of its own but the time. */
+        public static Stored history(String name, long id, TableSchema schema) {
+            List<String> key = schema.keyNames();
+            return new Stored(name, id, schema, Sampling.of(schema, key.subList(1, key.size())), true);
+        }
+
         public Stored sampledBy(Sampling other) {
-            return new Stored(name, id, schema, other);
+            return isHistory && other.isRows() ? this : new Stored(name, id, schema, other, isHistory);
         }
 
         /** It outlasts a change to the table's columns, which the schema's does not. */

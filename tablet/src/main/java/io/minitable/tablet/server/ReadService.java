@@ -5,10 +5,12 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.GetRequest;
@@ -206,9 +208,11 @@ public final class ReadService {
         ScanResponse.Builder page = ScanResponse.newBuilder().setCells(tablet.cells());
         UnaryOperator<StoredRow> whole = withGenerated(request.getGenerating());
         long bytes = 0;
-        try (RowCursor rows = tablet.rows(keys.intersection(tablet.range()).orElseThrow(), HashBand.ALL)) {
+        var leftOut = new CellSet(request.getUnsampledCells());
+        HashBand hashes = request.hasHashes() ? Messages.band(request.getHashes()) : HashBand.ALL;
+        try (RowCursor rows = tablet.rows(keys.intersection(tablet.range()).orElseThrow(), hashes)) {
             for (StoredRow stored = rows.next(); stored != null; stored = rows.next()) {
-                StoredRow row = whole.apply(stored);
+                StoredRow row = whole.apply(without(stored, leftOut));
                 if (page.getRowsCount() == maxRows
                         || bytes >= PAGE_BYTES
                         || (bytes > 0 && bytes + size(row) > maxBytes)) {
@@ -248,6 +252,12 @@ public final class ReadService {
                 row.commitTimestamp(),
                 columns.fill(row.key(), UnsafeByteOperations.unsafeWrap(row.value()))
                         .toByteArray());
+    }
+
+    private static StoredRow without(StoredRow row, CellSet cells) {
+        return cells.isEmpty()
+                ? row
+                : new StoredRow(row.key(), row.commitTimestamp(), RowValue.without(row.value(), cells));
     }
 
     private static int limit(int askedBytes) {

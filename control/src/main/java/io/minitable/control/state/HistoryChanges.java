@@ -1,0 +1,300 @@
+package io.minitable.control.state;
+
+import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ChangeHistory;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TableHistory;
+import io.minitable.protocol.TableHistory.Time;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.KeptLimits;
+import io.minitable.rpc.cluster.KeptTimes;
+import io.minitable.rpc.cluster.TemporaryName;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Changes the records of tables' histories, and keeps other changes from harming those. {@link KeptTimes} says what a record means. */
+record HistoryChanges(CatalogStore store) {
+    /** Fails for a change that would erase a history unasked, alter it by itself, or leave it without its source. */
+    void requireUnharmedBy(CatalogChange change) {
+        String altered = switch (change.getChangeCase()) {
+            case TRUNCATE_TABLE -> change.getTruncateTable();
+            case CREATE_LIKE -> change.getCreateLike().getName();
+            case ADD_COLUMN -> change.getAddColumn().getTable();
+            case ALTER_TABLE -> change.getAlterTable().getTable();
+            case CREATE_SAMPLE -> change.getCreateSample().getTable();
+            case DROP_SAMPLE -> change.getDropSample().getTable();
+            default -> "";
+        };
+        var _ = store.catalog().table(altered).map(Catalog.Table::requireNoHistory);
+        if (change.hasDropTable()) {
+            store.catalog().requireDropSparesHistories(change.getDropTable(), false);
+        } else if (change.hasDropTableAndViews()) {
+            store.catalog().requireDropSparesHistories(change.getDropTableAndViews(), true);
+        }
+    }
+
+    /** Gives the source, unless a history cannot be kept of it like this. */
+    Catalog.Table requireMayStart(TableHistory asked) {
+        Catalog.Table source = requireSource(asked);
+        store.catalog().historyOf(source.name()).ifPresent(other -> {
+            throw SqlState.DUPLICATE_OBJECT.error(
+                    "table \"%s\" already has the history \"%s\"".formatted(source.name(), other.name()));
+        });
+        return source;
+    }
+
+    private Catalog.Table requireSource(TableHistory asked) {
+        Catalog.Table source = store.catalog().requireTable(asked.getSource()).requireNoHistory();
+        if (TemporaryName.is(source.name()) || Restores.isUnfinished(source)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error("a temporary table cannot have a history");
+        } else if (asked.getEveryMicros() <= 0 || asked.getKeepMicros() < asked.getEveryMicros()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("keep must be at least as long as every");
+        } else if (new KeptTimes(asked).periodsKept() > KeptTimes.MAX_TIMES) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "a history can have at most " + KeptTimes.MAX_TIMES + " times",
+                    "Pass a longer every, or a shorter keep.");
+        }
+        var _ = new KeptTimes(asked).rate();
+        var _ = HistoryColumns.of(source.descriptor());
+        return source;
+    }
+
+    /**
+     * The new table as a history. It is sampled by the source's key, which hashes as it does there, so all its rows are in the sample at its
+     * rate. It gets the source's smaller rates too.
+     */
+    TableDescriptor.Builder started(TableDescriptor table, TableHistory asked, long nowMicros) {
+        Catalog.Table source = requireSource(asked);
+        Rate rate = new KeptTimes(asked).rate();
+        TableDescriptor history = table.toBuilder()
+                .setSchema(HistoryColumns.of(source.descriptor()))
+                .setHistory(scheduled(TableHistory.getDefaultInstance(), asked, nowMicros)
+                        .setVersion(store.nextVersion()))
+                .build();
+        var by = Sampling.of(
+                Messages.schema(history.getSchema()), source.schema().keyNames());
+        List<Sample> samples = Stream.concat(
+                        source.sampleRates().stream()
+                                .filter(smaller -> smaller.compareTo(rate) < 0)
+                                .limit(SampleBands.MAX_SAMPLES - 1),
+                        Stream.of(rate))
+                .map(each -> new Sample(by, each))
+                .toList();
+        return SampleBands.rebuilt(Messages.withSamples(history, samples), store::nextId).toBuilder();
+    }
+
+    /** One that starts or resumes is due at once. */
+    private static TableHistory.Builder scheduled(TableHistory before, TableHistory asked, long nowMicros) {
+        var next = new KeptTimes(asked);
+        long dueAt = before.getSource().isEmpty()
+                ? nowMicros
+                : before.getDueAt() <= nowMicros || before.getEveryMicros() == asked.getEveryMicros()
+                        ? before.getDueAt()
+                        : next.periodOf(nowMicros) + asked.getEveryMicros();
+        return before.toBuilder()
+                .setSource(asked.getSource())
+                .setRate(next.rate().toString())
+                .setEveryMicros(asked.getEveryMicros())
+                .setKeepMicros(asked.getKeepMicros())
+                .setDueAt(dueAt);
+    }
+
+    void apply(ChangeHistory change, long nowMicros) {
+        Catalog.Table table = store.catalog()
+                .table(change.getTableId())
+                .filter(Catalog.Table::isHistory)
+                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the history has been dropped"));
+        switch (change.getChangeCase()) {
+            case SCHEDULE -> {
+                if (change.getSchedule().getSource().isEmpty()) {
+                    put(table.descriptor(), withMissed(table, nowMicros).clearSource());
+                } else {
+                    schedule(table, change.getSchedule(), nowMicros);
+                }
+            }
+            case BEGIN -> putFollowing(table, begun(table, change.getBegin()), nowMicros);
+            case FINISH -> putFollowing(table, finished(table, change.getFinish(), nowMicros), nowMicros);
+            case CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to a history");
+        }
+    }
+
+    private void schedule(Catalog.Table table, TableHistory asked, long nowMicros) {
+        KeptTimes kept = KeptTimes.of(table);
+        Catalog.Table source =
+                kept.history().getSource().equals(asked.getSource()) ? requireSource(asked) : requireMayStart(asked);
+        if (!kept.isStopped() && !kept.history().getSource().equals(source.name())) {
+            throw SqlState.DUPLICATE_TABLE.error(
+                    "\"%s\" is the history of \"%s\""
+                            .formatted(table.name(), kept.history().getSource()),
+                    "Rename it first.");
+        } else if (!kept.rate().equals(new KeptTimes(asked).rate())) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "history \"%s\" has the rate %s, which cannot change".formatted(table.name(), kept.rate()),
+                    "To begin another, stop it and rename it.");
+        }
+        putFollowing(table, scheduled(kept.history(), asked, nowMicros), nowMicros);
+    }
+
+    /** The source's history, if it has one, as it must be once the source is like this. Fails as {@link HistoryColumns#following} does. */
+    Optional<TableDescriptor> following(TableDescriptor source, List<Integer> cascading, long nowMicros) {
+        return store.catalog()
+                .historyOf(source.getName())
+                .map(history -> following(history.descriptor(), source, cascading, nowMicros));
+    }
+
+    private TableDescriptor following(
+            TableDescriptor history, TableDescriptor source, List<Integer> cascading, long nowMicros) {
+        TableDescriptor.Builder next = HistoryColumns.following(history, source, cascading).toBuilder();
+        if (next.getSchema().equals(history.getSchema())) {
+            return history;
+        }
+        if (!Messages.schema(next.getSchema())
+                .unsampledCells()
+                .equals(Messages.schema(history.getSchema()).unsampledCells())) {
+            next.setUnsampledChangedMicros(nowMicros);
+        }
+        return next.setAlteredVersion(store.nextVersion()).build();
+    }
+
+    /** Whatever has happened to the source, no row is copied from it, or shown, unless its columns fit. */
+    private void putFollowing(Catalog.Table table, TableHistory.Builder history, long nowMicros) {
+        TableDescriptor source =
+                store.catalog().requireTable(history.getSource()).descriptor();
+        put(
+                following(table.descriptor().toBuilder().setHistory(history).build(), source, List.of(), nowMicros),
+                history);
+    }
+
+    private static TableHistory.Builder withMissed(Catalog.Table table, long micros) {
+        KeptTimes kept = KeptTimes.of(table);
+        return kept.history().toBuilder()
+                .clearMissed()
+                .addAllMissed(kept.missedBy(micros))
+                .setDueAt(Math.max(kept.history().getDueAt(), kept.periodOf(micros)));
+    }
+
+    /** The source is pinned already. If its name still means it, the pin is from before any truncation. */
+    private TableHistory.Builder begun(Catalog.Table table, ChangeHistory.Begin begin) {
+        KeptTimes kept = KeptTimes.of(table);
+        TableHistory before = kept.history();
+        if (begin.getVersion() != before.getVersion()
+                || begin.getAsOf() < Math.max(before.getDueAt(), kept.latest() + 1)
+                || store.catalog().table(before.getSource()).stream()
+                        .noneMatch(source -> source.id() == begin.getSourceId())) {
+            throw overtaken(table);
+        }
+        return withMissed(table, begin.getAsOf())
+                .setCopy(TableHistory.Copy.newBuilder()
+                        .setAsOf(begin.getAsOf())
+                        .setGatewayId(begin.getGatewayId())
+                        .setFollowsAbandoned(before.hasCopy())
+                        .setForcedTablets(table.descriptor().getAbandonedTabletIdsCount()));
+    }
+
+    /** The one step that shows a time, and hides those that expire with it. */
+    private static TableHistory.Builder finished(Catalog.Table table, ChangeHistory.Finish finish, long nowMicros) {
+        KeptTimes kept = KeptTimes.of(table);
+        TableHistory.Copy copy = kept.history().getCopy();
+        if (kept.isStopped()
+                || !kept.history().hasCopy()
+                || copy.getAsOf() != finish.getAsOf()
+                || copy.getForcedTablets() != table.descriptor().getAbandonedTabletIdsCount()) {
+            throw overtaken(table);
+        }
+        long keptAt = Math.max(Math.max(nowMicros, finish.getWrittenAt()), kept.changedAt()) + 1;
+        long every = kept.history().getEveryMicros();
+        long period = kept.periodOf(copy.getAsOf());
+        TableHistory.Builder next =
+                kept.history().toBuilder().clearCopy().clearTimes().setDueAt(period + every);
+        List<Time> times = kept.times();
+        for (int i = 0; i < times.size(); i++) {
+            // Age alone would let one leap of the clock, or a long outage, erase every time.
+            boolean isReplaced = times.size() - i >= kept.periodsKept();
+            boolean isOld = kept.periodOf(times.get(i).getAsOf())
+                            + every
+                            + kept.history().getKeepMicros()
+                    <= period;
+            next.addTimes(times.get(i).toBuilder().setExpiredAt(isReplaced && isOld ? keptAt : 0));
+        }
+        return next.clearLimits()
+                .addAllLimits(new KeptLimits(table).with(finish.getLimits(), copy.getAsOf()))
+                .addTimes(Time.newBuilder()
+                        .setAsOf(copy.getAsOf())
+                        .setRows(finish.getRows())
+                        .setUnsampledCells(finish.getUnsampledCells())
+                        .setKeptAt(keptAt)
+                        .setFollowsAbandoned(copy.getFollowsAbandoned()));
+    }
+
+    private static RuntimeException overtaken(Catalog.Table table) {
+        return SqlState.SERIALIZATION_FAILURE.error(
+                "history \"" + table.name() + "\" or its source has changed while a time was being copied");
+    }
+
+    void renameSource(String name, String newName) {
+        store.catalog()
+                .historyOf(name)
+                .ifPresent(table -> put(
+                        table.descriptor(),
+                        KeptTimes.of(table).history().toBuilder().setSource(newName)));
+    }
+
+    /**
+     * For controllers that went back in time. A record that they have not changed since gives way to the remembered one. If both have
+     * changed, each side may have deleted rows that the other lists, so the times of both stay unless one side has given them up.
+     */
+    void recall(Catalog own, Catalog remembered) {
+        for (Catalog.Table table : store.catalog().tables()) {
+            TableHistory ours = table.descriptor().getHistory();
+            remembered
+                    .table(table.id())
+                    .filter(Catalog.Table::isHistory)
+                    .map(KeptTimes::of)
+                    .filter(theirs -> !own.accountsFor(theirs.history().getVersion()))
+                    .ifPresent(theirs -> store.put(table.descriptor().toBuilder()
+                            .setHistory(
+                                    remembered.accountsFor(ours.getVersion())
+                                            ? theirs.history()
+                                            : joined(KeptTimes.of(table), theirs))
+                            .build()));
+        }
+    }
+
+    private TableHistory joined(KeptTimes ours, KeptTimes theirs) {
+        // Either side's unfinished copies may lie in any gap.
+        Map<Long, Time> times = new TreeMap<>();
+        Stream.concat(ours.times().stream(), theirs.times().stream())
+                .filter(time -> !ours.isDead(time.getAsOf()) && !theirs.isDead(time.getAsOf()))
+                .forEach(time -> times.put(
+                        time.getAsOf(),
+                        time.toBuilder().setFollowsAbandoned(true).build()));
+        return ours.history().toBuilder()
+                .clearTimes()
+                .addAllTimes(times.values())
+                .addAllLimits(theirs.history().getLimitsList())
+                .setCopy(TableHistory.Copy.newBuilder().setAsOf(Math.max(ours.latest(), theirs.latest()) + 1))
+                .setVersion(store.nextVersion())
+                .build();
+    }
+
+    private void put(TableDescriptor table, TableHistory.Builder history) {
+        if (!history.build()
+                .equals(store.catalog()
+                        .table(table.getId())
+                        .orElseThrow()
+                        .descriptor()
+                        .getHistory())) {
+            store.put(table.toBuilder()
+                    .setHistory(history.setVersion(store.nextVersion()))
+                    .build());
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package io.minitable.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.TableSchema;
+import io.minitable.core.ValueRange;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ChangeHistory;
+import io.minitable.protocol.ClockState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.TableHistory;
+import io.minitable.protocol.TableHistory.Time;
+import io.minitable.protocol.VersionState;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.KeptLimits;
+import io.minitable.rpc.cluster.KeptTimes;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The history is due every 100 µs, from 150 on, and keeps its times for 200 µs. */
+class HistoryChangesTest {
+    private static final String OVERTAKEN = "40001";
+
+    private final Random random = new Random(1);
+    private ControlState state = new ControlState();
+
+    @BeforeEach
+    void keepAHistory() throws Exception {
+        takeOver(1, 0);
+        assertThat(apply(ControlCommand.newBuilder()
+                        .setRaiseClusterVersion(VersionState.newBuilder().setActive(6))))
+                .isEmpty();
+        CreateTable.Builder source = CreateTable.newBuilder()
+                .setName("docs")
+                .setSchema(Messages.of(TableSchema.of(
+                        List.of(Column.of("id", ColumnType.BIGINT), Column.of("size", ColumnType.BIGINT)), "id")));
+        assertThat(change(CatalogChange.newBuilder().setCreateTable(source), 0)).isEmpty();
+        source.setName("past")
+                .getHistoryBuilder()
+                .setSource("docs")
+                .setRate("1%")
+                .setEveryMicros(100)
+                .setKeepMicros(200);
+        assertThat(change(CatalogChange.newBuilder().setCreateTable(source), 150))
+                .isEmpty();
+    }
+
+    @Test
+    void anOvertakenCopyIsNeverKeptAndItsRowsNeverCount() throws Exception {
+        keep(160);
+        assertThat(begin(190)).as("a second time in one period").isEqualTo(OVERTAKEN);
+        assertThat(begin(210)).isEmpty();
+        assertThat(begin(220)).isEmpty();
+        assertThat(finish(210)).isEqualTo(OVERTAKEN);
+        assertThat(kept().isDead(210)).isTrue();
+        assertThat(kept().isDead(220)).isFalse();
+
+        assertThat(finish(220)).isEmpty();
+        assertThat(kept().at(Long.MAX_VALUE).gaps()).containsExactly(new KeptTimes.Gap(160, 220));
+        assertThat(times()).containsExactly(160L, 220L).noneMatch(kept()::isDead);
+    }
+
+    @Test
+    void aSnapshotOfATableThatHasBeenTruncatedSinceIsRefused() throws Exception {
+        ChangeHistory.Builder pinned = beginning(160);
+        assertThat(change(CatalogChange.newBuilder().setTruncateTable("docs"), 155))
+                .isEmpty();
+
+        assertThat(change(CatalogChange.newBuilder().setChangeHistory(pinned), 161))
+                .isEqualTo(OVERTAKEN);
+        keep(162);
+    }
+
+    @Test
+    void aTimeExpiresAtOneWatermarkOnceItIsOlderThanKeep() throws Exception {
+        for (long asOf : List.of(199L, 200L, 300L)) {
+            keep(asOf);
+        }
+        KeptTimes.Span before = kept().at(399);
+        keep(400);
+
+        assertThat(times()).containsExactly(200L, 300L, 400L);
+        assertThat(kept().at(kept().changedAt() - 1)).isEqualTo(before);
+        assertThat(kept().at(kept().changedAt()).first()).isEqualTo(200);
+        assertThat(kept().isDead(199)).isTrue();
+    }
+
+    @Test
+    void aLeapOfTheClockErasesOneTimeAndListsTheMissedOnes() throws Exception {
+        for (long asOf : List.of(160L, 200L, 300L)) {
+            keep(asOf);
+        }
+        assertThat(kept().missedBy(499)).isEmpty();
+        assertThat(kept().missedBy(500)).containsExactly(400L);
+        keep(1_000_050);
+
+        assertThat(times()).containsExactly(300L, 1_000_050L);
+        assertThat(kept().missedBy(1_000_060)).containsExactly(999_800L, 999_900L);
+    }
+
+    @Test
+    void limitsHoldForEveryTimeThatIsSeenAndNoLonger() throws Exception {
+        keep(160, new ValueRange(1L, 1_000L));
+        keep(200, new ValueRange(0L, 10L));
+        assertThat(new KeptLimits(history()).of(2, Long.MAX_VALUE)).contains(new ValueRange(0L, 1_000L));
+        keep(300);
+        assertThat(new KeptLimits(history()).of(2, Long.MAX_VALUE)).isEmpty();
+
+        for (long asOf : List.of(400L, 500L, 600L)) {
+            keep(asOf, new ValueRange(2L, 5L));
+        }
+        assertThat(new KeptLimits(history()).of(2, Long.MAX_VALUE)).contains(new ValueRange(2L, 5L));
+    }
+
+    @Test
+    void controllersThatWentBackRecallTheTimesThatTheyForgot() throws Exception {
+        keep(160);
+        ControlState copy = copyOfState();
+        for (long asOf : List.of(200L, 300L, 400L)) {
+            keep(asOf);
+        }
+        Catalog lost = state.catalog();
+
+        goBackTo(copy);
+        recall(lost);
+        assertThat(times()).containsExactly(200L, 300L, 400L);
+    }
+
+    @Test
+    void ifBothSidesWentOnOnlyTheTimesThatNeitherGaveUpStay() throws Exception {
+        keep(160);
+        assertThat(begin(200)).isEmpty();
+        ControlState copy = copyOfState();
+        assertThat(finish(200)).isEmpty();
+        keep(300);
+        assertThat(begin(400)).isEmpty();
+        Catalog lost = state.catalog();
+
+        goBackTo(copy);
+        keep(250);
+        recall(lost);
+        assertThat(times()).containsExactly(160L, 250L, 300L);
+        assertThat(finish(400)).isEqualTo(OVERTAKEN);
+    }
+
+    private ControlState copyOfState() throws InvalidProtocolBufferException {
+        var copy = new ControlState();
+        copy.restore(state.save());
+        return copy;
+    }
+
+    private void goBackTo(ControlState copy) throws InvalidProtocolBufferException {
+        state = copy;
+        takeOver(2, 1L << 50);
+    }
+
+    private void recall(Catalog remembered) throws InvalidProtocolBufferException {
+        assertThat(apply(ControlCommand.newBuilder()
+                        .setRecallCatalog(ControlCommand.RecallCatalog.newBuilder()
+                                .setCatalog(remembered.state())
+                                .setFollowsKeptTables(true))))
+                .isEmpty();
+    }
+
+    private void takeOver(long epoch, long skipTo) throws InvalidProtocolBufferException {
+        assertThat(apply(ControlCommand.newBuilder()
+                        .setTakeOver(ControlCommand.TakeOver.newBuilder()
+                                .setClock(ClockState.newBuilder().setEpoch(epoch))
+                                .setSkipTo(skipTo)
+                                .setListsChanges(true)
+                                .setKeepsAnnals(true))))
+                .isEmpty();
+    }
+
+    private Catalog.Table history() {
+        return state.catalog().requireTable("past");
+    }
+
+    private KeptTimes kept() {
+        return KeptTimes.of(history());
+    }
+
+    private List<Long> times() {
+        return kept().times().stream().map(Time::getAsOf).toList();
+    }
+
+    private void keep(long asOf, ValueRange... sizes) throws InvalidProtocolBufferException {
+        assertThat(begin(asOf)).isEmpty();
+        assertThat(finish(asOf, sizes)).isEmpty();
+    }
+
+    private ChangeHistory.Builder beginning(long asOf) {
+        return ChangeHistory.newBuilder()
+                .setTableId(history().id())
+                .setBegin(ChangeHistory.Begin.newBuilder()
+                        .setVersion(kept().history().getVersion())
+                        .setSourceId(state.catalog().requireTable("docs").id())
+                        .setAsOf(asOf));
+    }
+
+    private String begin(long asOf) throws InvalidProtocolBufferException {
+        return change(CatalogChange.newBuilder().setChangeHistory(beginning(asOf)), asOf);
+    }
+
+    private String finish(long asOf, ValueRange... sizes) throws InvalidProtocolBufferException {
+        TableHistory.Limits.Builder limits = TableHistory.Limits.newBuilder().setColumns(3);
+        List.of(sizes).forEach(range -> limits.putRanges(2, range.encode()));
+        return change(
+                CatalogChange.newBuilder()
+                        .setChangeHistory(ChangeHistory.newBuilder()
+                                .setTableId(history().id())
+                                .setFinish(ChangeHistory.Finish.newBuilder()
+                                        .setAsOf(asOf)
+                                        .setLimits(limits))),
+                asOf + 5);
+    }
+
+    /** Gives the SQLSTATE, if it is refused. */
+    private String change(CatalogChange.Builder change, long nowMicros) throws InvalidProtocolBufferException {
+        ControlCommand.ChangeCatalog.Builder command =
+                ControlCommand.ChangeCatalog.newBuilder().setChange(change).setProposedMicros(nowMicros);
+        command.addTabletsBuilder();
+        command.addShardsBuilder();
+        return apply(ControlCommand.newBuilder().setChangeCatalog(command));
+    }
+
+    private String apply(ControlCommand.Builder command) throws InvalidProtocolBufferException {
+        command.setFormatVersion(ControlState.FORMAT_VERSION).setEntropy(random.nextLong());
+        return state.apply(command.build()).getFailure().getSqlState();
+    }
+}

@@ -1,0 +1,98 @@
+package io.minitable.gateway.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.minitable.control.ControlClient;
+import io.minitable.control.state.HistoryColumns;
+import io.minitable.core.Gate;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.Result;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.ChangeHistory;
+import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.TableHistory;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.KeptTimes;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** The procedures that start, change and stop a table's history. */
+record HistoryCalls(StatementContext context) {
+    private static final String SUFFIX = "_history";
+    private static final Duration LONGEST = Duration.ofDays(365_000);
+
+    /** Starts a history, changes its schedule, or resumes one that was stopped. */
+    Result keep(Catalog.Table source, Rate rate, Duration every, Duration keep, boolean waits) {
+        Catalog catalog = context.newestCatalog();
+        Duration shortest = context.services().histories().shortestPeriod();
+        if (!Gate.HISTORY.isOpenAt(catalog.clusterVersion())) {
+            throw catalog.clusterVersion().refusalOf("a history", Gate.HISTORY.since());
+        } else if (every.compareTo(shortest) < 0 || keep.compareTo(LONGEST) > 0) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "every must be at least %d seconds, and keep at most 1000 years".formatted(shortest.toSeconds()));
+        }
+        TableHistory asked = TableHistory.newBuilder()
+                .setSource(source.requireNoHistory().name())
+                .setRate(rate.toString())
+                .setEveryMicros(TimeUnit.MICROSECONDS.convert(every))
+                .setKeepMicros(TimeUnit.MICROSECONDS.convert(keep))
+                .build();
+        String name = nameFor(source);
+        Optional<Catalog.Table> existing =
+                catalog.historyOf(source.name()).or(() -> catalog.table(name).filter(Catalog.Table::isHistory));
+        if (existing.isPresent()) {
+            schedule(existing.get(), asked);
+        } else {
+            context.awaitChange(controllers()
+                    .createTable(CreateTable.newBuilder()
+                            .setName(name)
+                            .setSchema(HistoryColumns.of(source.descriptor()))
+                            .setHistory(asked)
+                            .build()));
+        }
+        if (waits) {
+            long since = existing.map(KeptTimes::of)
+                    .filter(KeptTimes::isStopped)
+                    .map(stopped -> stopped.latest() + 1)
+                    .orElse(0L);
+            long id = historyOf(source).id();
+            context.services().histories().awaitTime(id, since, context.cancellation());
+        }
+        return Result.done("CALL");
+    }
+
+    /** Names have at most 63 bytes, so a long one gives up its end. */
+    private static String nameFor(Catalog.Table source) {
+        String name = source.name();
+        while (name.getBytes(UTF_8).length + SUFFIX.length() > 63) {
+            name = name.substring(0, name.offsetByCodePoints(name.length(), -1));
+        }
+        return name + SUFFIX;
+    }
+
+    /** Its times stay, and no longer expire. */
+    Result stop(Catalog.Table table) {
+        schedule(table.isHistory() ? table : historyOf(table), TableHistory.getDefaultInstance());
+        return Result.done("CALL");
+    }
+
+    private Catalog.Table historyOf(Catalog.Table source) {
+        return context.newestCatalog()
+                .historyOf(source.name())
+                .orElseThrow(() -> SqlState.UNDEFINED_OBJECT.error(
+                        "no history is being kept of table \"" + source.name() + "\"",
+                        "minitable.histories lists those that are."));
+    }
+
+    private void schedule(Catalog.Table history, TableHistory asked) {
+        context.awaitChange(controllers()
+                .changeHistory(
+                        ChangeHistory.newBuilder().setTableId(history.id()).setSchedule(asked)));
+    }
+
+    private ControlClient controllers() {
+        return new Rights(context).controllers();
+    }
+}

@@ -1,0 +1,115 @@
+package io.minitable.gateway.history;
+
+import io.micrometer.core.instrument.Counter;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.control.ControlClient;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.ChangeHistory;
+import io.minitable.protocol.SweepRequest;
+import io.minitable.protocol.SweptPage;
+import io.minitable.protocol.TableHistory;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Snapshot;
+import io.minitable.query.fetch.Snapshots;
+import io.minitable.query.fetch.TailFetcher;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.Throttle;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.KeptTimes;
+import io.minitable.rpc.cluster.WatermarkReader;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/** Keeps one time of a history, and then deletes the rows that no longer count. It blocks. */
+final class HistoryTurn {
+    private static final Duration WATERMARK_PATIENCE = Duration.ofSeconds(5);
+
+    private final Tools tools;
+    private final Catalog.Table history;
+    private final Cancellation cancellation = new Cancellation();
+
+    /** What a gateway's turns share. The pace is used on the loop. */
+    record Tools(
+            Environment environment,
+            Cluster cluster,
+            MinitableClient client,
+            ControlClient controllers,
+            Snapshots snapshots,
+            WatermarkReader watermarks,
+            TailFetcher tails,
+            Throttle pace,
+            Counter copiedRows) {
+        boolean hasReached(long tableId, long watermark, Duration patience, Cancellation cancellation) {
+            return cancellation.await(watermarks
+                    .readAtLeast(List.of(tableId), watermark, patience)
+                    .handle((reading, failure) -> failure == null && reading.hasReached(tableId, watermark)));
+        }
+    }
+
+    /** {@code history} is as it was found due. */
+    HistoryTurn(Tools tools, Catalog.Table history) {
+        this.tools = tools;
+        this.history = history;
+    }
+
+    void run() {
+        try {
+            keepTime();
+        } finally {
+            // After a failure too, or the rows of one abandoned copy after another would pile up.
+            deleteDeadRows();
+        }
+    }
+
+    private void keepTime() {
+        TableHistory due = history.descriptor().getHistory();
+        Catalog.Table source = tools.cluster.catalog().requireTable(due.getSource());
+        var limits = new SourceLimits(tools, source, cancellation);
+        limits.awaitScans(Duration.of(due.getEveryMicros() / 4, ChronoUnit.MICROS));
+        long since = Math.max(
+                tools.cluster.clock().lowerBoundMicros(), KeptTimes.of(history).latest() + 1);
+        ChangeHistory.Finish.Builder finish;
+        try (Snapshot snapshot = tools.snapshots.takeSince(since, tools.client.table(source), cancellation)) {
+            change(ChangeHistory.newBuilder()
+                    .setBegin(ChangeHistory.Begin.newBuilder()
+                            .setVersion(due.getVersion())
+                            .setSourceId(source.id())
+                            .setAsOf(snapshot.timestamp())
+                            .setGatewayId(tools.environment.self().getId())));
+            TableHistory.Limits ranges = limits.at(snapshot.timestamp());
+            finish = new SampleCopy(tools, history.id(), snapshot, source).run().setLimits(ranges);
+        }
+        change(ChangeHistory.newBuilder().setFinish(finish));
+    }
+
+    private void change(ChangeHistory.Builder change) {
+        var _ = cancellation.await(tools.controllers.changeHistory(change.setTableId(history.id())));
+    }
+
+    /** While the history's samples are stuck, that is left to a later turn. */
+    private void deleteDeadRows() {
+        tools.cluster
+                .catalog()
+                .table(history.id())
+                .filter(now ->
+                        tools.hasReached(now.id(), KeptTimes.of(now).changedAt(), WATERMARK_PATIENCE, cancellation))
+                .ifPresent(now -> KeptTimes.of(now).deadKeys().forEach(keys -> sweep(tools.client.table(now), keys)));
+    }
+
+    private void sweep(Table table, KeyRange keys) {
+        SweepRequest.Builder request = SweepRequest.newBuilder().setKeys(Messages.of(keys));
+        request.getWriteBuilder().setClientId(tools.environment.entropy());
+        for (long sequence = 1; request.hasKeys(); sequence++) {
+            request.getWriteBuilder().setSequence(sequence).setFinishedBelow(sequence);
+            SweptPage page = cancellation.await(table.sweep(request.build()));
+            request.setPageRows(page.getPageRows()).clearKeys();
+            if (page.hasRest()) {
+                request.setKeys(page.getRest());
+            }
+        }
+    }
+}

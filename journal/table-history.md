@@ -1,0 +1,58 @@
+# Keeping a table's history
+
+## The problem
+
+Rows are replaced in place, and samples keep two minutes. A model's trial as an analyst ranked "no yesterday" first among what was missing. It had copied a sample twice into a table keyed by `(day, url)`, sampled that by `url`,
+and got scaled trends. But under `auto` the same chart gave 1,048 for a language with about 100,000 pages, since the copy was taken for the source.
+
+One time has 40 million rows at the customer's size, so no step may hold a time in memory, or in one commit.
+
+## Options
+
+These were compared by argument. Only the chosen ones were built.
+
+| where the rows come from | verdict |
+| --- | --- |
+| A query of the live sample | It loads the servers whose age must not rise, decodes and encodes every value, and spools 8 GB on a gateway. It needs a ready sample, so `drop_sample` or emptied sample servers would cost a day. |
+| **Pins on the tablets, scanned by hash** | A pin lasts as long as it is renewed, so the retention does not matter. Cells are copied as bytes. Up to 1.56% it reads only the smallest stratum. It cost two fields of `ScanRequest`. |
+
+| what makes a time visible | verdict |
+| --- | --- |
+| One atomic commit | Its keys must fit in the tablets' memory, and so must those of the delete. |
+| A table for each time | 90 sets of tablets and shards, and a union in every plan. |
+| A marker row in a second table | Backups and `read_at` would be right for free. But every query becomes a join, which the estimator has to see through in self-joins, and a restore of one table needs two. |
+| A list in the catalog, and `as_of IN (…)` | Each new time changes every panel's shape, so all results are computed again, over 3.6 billion rows. |
+| **That list, and a range less its gaps** | The range's ends are a moving window to the code that keeps panels' results. It is safe only because a copy's `as_of` is recorded before it writes a row, so the pin comes before the claim. |
+
+| who runs it | verdict |
+| --- | --- |
+| A `BackupJob` of a new kind | Its record would lie apart from the catalog, and the step that shows a time has to be in the catalog. Its locations, chains and listings would each need an exception. |
+| **Any gateway, by compare-and-set on the table's record** | As with key checks. A dead gateway's copy starts over with a later `as_of`. Taking its pins over would save at most one copy's work, and needs a plan that has no place in the catalog. |
+
+The table's own `ttl` could not expire times: nothing but timing would put its deletes after the hiding. The same sweep is used, asked for by the gateway once the watermark has passed the command that hid the time.
+
+## When a time expires
+
+By age alone, one leap of the clock would erase every time, and so would the first turn after restoring an old backup. A time therefore also needs `keep / every` successors. After an outage the history reaches further back than `keep`, and holds no more times than before.
+
+## Estimates
+
+| first attempt | what was wrong | now |
+| --- | --- | --- |
+| It is a sample by site, so all the rules for sites apply. | Those allow for a site of any size: totals were NULL without bounds, and a count of few rows was refused. | A key has at most one row a time, so those rules are skipped. |
+| `GROUP BY as_of` has bounds. | `GROUP BY as_of::date`, which is what tools send, had none, and counted distinct keys on the side. Nor had `as_of = (SELECT max(as_of) …)`. | The query's expressions are tried on the kept times. `to_char` is not computed in Java, and still has no bounds. |
+| Sums have tails. | The history's tablets would report the sample's own largest values as the source's, and its `max` as exact. With tails off, `auto` and `best` refused every sum and mean. | The source's limits are recorded with each time. |
+
+Limits are a coarser allowance than a tail: every group allows for a few rows at the table's largest value. Keeping each time's tail would need a second store for weighted rows.
+
+## Evidence
+
+`TableHistoryTest` compares each time, row by row and figure by figure, with the live sample under `read_at`. It also has a kill of every node with emptied sample servers, both kinds of restore, and gateways killed in mid-copy.
+`KeptSampleTest` runs the controllers' rules, pins and shards under the simulator's faults, with a copier of its own, since the gateway's blocks. Twenty seeds passed.
+
+## What stands in the way
+
+- A figure over rows of several times, such as a weekly mean, has no bounds but those that `best` takes from halves.
+- A join of two times runs on the gateway, like any join of two samples' rows.
+- One gateway copies a time, into one tablet at a time.
+- A force of a history's tablet can lose rows of a kept time, which is then scaled as it is. `minitable.lost_writes` and the audit show it.

@@ -1,0 +1,153 @@
+package io.minitable.query.execute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.TableHistory;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.KeptTimes;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/**
+ * A query in which each history shows only its whole times, and is never taken for the source.
+ *
+ * <pre>
+ * FROM pages_history  →  FROM (SELECT * FROM pages_history WHERE as_of >= first AND as_of <= last)
+ * </pre>
+ *
+ * To a panel, the two times are those of a moving window. So it keeps its plan and its results when a time is kept or expires.
+ *
+ * @param spans by the histories' ids
+ */
+public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, KeptTimes.Span> spans) {
+    private static final int MAX_ATTEMPTS = 5;
+
+    /**
+     * The settings for a user's own query. A history has no exact answer, so without a sample the query takes the history's rate. That
+     * is left to the user if it would also turn another table's figures into estimates.
+     */
+    public static ReadSettings settingsFor(BoundQuery query, ReadSettings settings, Catalog catalog) {
+        if (settings.sample() != null || !Trees.contains(query.relation(), HistoryRead::isOfHistory)) {
+            return settings;
+        }
+        List<Scan> scans = Trees.scans(query.relation());
+        boolean readsOtherSample = Origins.storedTables(scans).stream()
+                .filter(table -> !table.isHistory() && Origins.hasSample(table, catalog))
+                .anyMatch(table ->
+                        !catalog.table(table.id()).orElseThrow().sampleRates().contains(Rate.WHOLE));
+        return readsOtherSample || scans.stream().anyMatch(scan -> scan.samplePercent() != null)
+                ? settings
+                : settings.withSample(scans.stream()
+                        .filter(Scan::isOfHistory)
+                        .map(scan -> timesOf(scan, catalog).rate())
+                        .min(Comparator.naturalOrder())
+                        .orElseThrow());
+    }
+
+    static MinitableException notExact(Table.Stored history) {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "history \"" + history.name()
+                        + "\" holds only a sample, and this statement would take it for all the rows",
+                "SET minitable.sample to its rate, which minitable.histories shows. TABLESAMPLE gives its own rows.");
+    }
+
+    /** The catalog is as new as the answer's watermark only once that has been read. If it then tells of other times, the query starts over. */
+    static Answer answer(
+            BoundQuery query,
+            QueryContext context,
+            Supplier<Catalog> catalog,
+            BiFunction<BoundQuery, QueryContext, Answer> runner) {
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            HistoryRead read = of(query, context, catalog.get());
+            Answer answer = read.apply(runner);
+            if (answer.watermark().stream().allMatch(watermark -> read.holdsAt(watermark, catalog.get()))) {
+                return answer;
+            }
+            answer.close();
+        }
+        throw SqlState.OVERLOADED.error("a history kept changing while it was read", "Try again.");
+    }
+
+    static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog) {
+        if (!Trees.contains(query.relation(), HistoryRead::isOfHistory)) {
+            return new HistoryRead(query, context, Map.of());
+        }
+        Map<Long, KeptTimes.Span> spans = new HashMap<>();
+        ReadSettings settings = context.settings();
+        for (Scan scan : Trees.scans(query.relation())) {
+            if (scan.isOfHistory()) {
+                KeptTimes times = timesOf(scan, catalog);
+                spans.put(idOf(scan), times.at(context.fixedWatermark().orElse(Long.MAX_VALUE)));
+                if (context.fixedWatermark().isEmpty()
+                        && times.changedAt() > settings.minWatermark().orElse(0)) {
+                    settings = settings.withMinWatermark(times.changedAt());
+                }
+                settings = scan.samplePercent() == null ? settings.atMost(times.rate()) : settings;
+            }
+        }
+        Relation limited = Trees.rewrite(
+                new NameTimes(
+                                scan -> requireNonNull(spans.get(idOf(scan))).times().stream()
+                                        .filter(time -> time.getRows() > 0)
+                                        .map(TableHistory.Time::getAsOf)
+                                        .toList(),
+                                query.variables())
+                        .apply(query.relation()),
+                operator -> operator instanceof Scan scan && scan.isOfHistory()
+                        ? new Relation.Filter(
+                                scan, within(scan.columns().getFirst(), requireNonNull(spans.get(idOf(scan)))))
+                        : operator);
+        return new HistoryRead(
+                new BoundQuery(limited, query.parameterTypes(), query.variables()), context.with(settings), spans);
+    }
+
+    <T> T apply(BiFunction<BoundQuery, QueryContext, T> step) {
+        return step.apply(query, context);
+    }
+
+    private boolean holdsAt(long watermark, Catalog catalog) {
+        return spans.entrySet().stream()
+                .allMatch(span -> catalog.table(span.getKey()).stream()
+                        .allMatch(table -> KeptTimes.of(table).at(watermark).equals(span.getValue())));
+    }
+
+    private static Scalar within(Scalar asOf, KeptTimes.Span span) {
+        BiFunction<String, Long, Scalar> is = (operator, micros) ->
+                Scalars.compare(operator, asOf, Scalars.constant(Micros.toInstant(micros), asOf.type()));
+        List<Scalar> conditions = new ArrayList<>(List.of(is.apply(">=", span.first()), is.apply("<=", span.last())));
+        span.gaps()
+                .forEach(gap ->
+                        conditions.add(Scalars.call("or", is.apply("<=", gap.after()), is.apply(">=", gap.before()))));
+        return Scalars.and(conditions);
+    }
+
+    private static boolean isOfHistory(Relation operator) {
+        return operator instanceof Scan scan && scan.isOfHistory();
+    }
+
+    private static long idOf(Scan scan) {
+        return ((Table.Stored) scan.table()).id();
+    }
+
+    private static KeptTimes timesOf(Scan scan, Catalog catalog) {
+        return KeptTimes.of(catalog.table(idOf(scan))
+                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
+                        "relation \"" + scan.table().name() + "\" was dropped")));
+    }
+}

@@ -1,0 +1,157 @@
+package io.minitable.rpc.cluster;
+
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.TableHistory;
+import io.minitable.protocol.TableHistory.Time;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * What a history's record in the catalog says about its rows.
+ *
+ * <p>A history is an ordinary table whose key is {@code as_of} and then its source's key. A time's rows are written one batch after
+ * another, so the table holds parts of times too. Only the record tells which are whole. A copy is named there before it writes a row,
+ * and times only rise, so every row belongs to a time that is kept, is being copied, or can never be kept again.
+ */
+public record KeptTimes(TableHistory history) {
+    /** The history's first column. The source's follow it, in their order. */
+    public static final String COLUMN = "as_of";
+
+    /** Each takes about 35 bytes of the catalog, which travels whole to every node. */
+    public static final int MAX_TIMES = 10_000;
+
+    /** The times between two others, which are not included. */
+    public record Gap(long after, long before) {}
+
+    /** The rows from the first of some times to the last, without those in the gaps. If there are none, both are 0, which no row has. */
+    public record Span(List<Time> times, List<Gap> gaps) {
+        public long first() {
+            return times.isEmpty() ? 0 : times.getFirst().getAsOf();
+        }
+
+        public long last() {
+            return times.isEmpty() ? 0 : times.getLast().getAsOf();
+        }
+    }
+
+    public static KeptTimes of(Catalog.Table table) {
+        return new KeptTimes(table.descriptor().getHistory());
+    }
+
+    public static MinitableException readOnly(String name) {
+        return SqlState.WRONG_OBJECT_TYPE.error(
+                "\"" + name + "\" is a history, which can only be queried with SQL",
+                "It follows its table. minitable.keep_history and minitable.stop_history change it.");
+    }
+
+    /** The start of the keys of a time's rows. */
+    public static Key prefixOf(long asOf) {
+        return Key.of(Micros.toInstant(asOf));
+    }
+
+    public Rate rate() {
+        return Rate.parse(history.getRate());
+    }
+
+    public boolean isStopped() {
+        return history.getSource().isEmpty();
+    }
+
+    /** The times that have not expired, oldest first. */
+    public List<Time> times() {
+        return history.getTimesList().stream()
+                .filter(time -> time.getExpiredAt() == 0)
+                .toList();
+    }
+
+    /** The watermark from which reads see just the {@link #times}, or 0. */
+    public long changedAt() {
+        return history.getTimesList().stream().mapToLong(Time::getKeptAt).max().orElse(0);
+    }
+
+    /** The latest time that is kept or being copied, or 0. */
+    public long latest() {
+        return Math.max(
+                history.getCopy().getAsOf(),
+                history.getTimesCount() == 0
+                        ? 0
+                        : history.getTimesList().getLast().getAsOf());
+    }
+
+    /** The rows that a read at this watermark counts. They are whole there. Later changes leave it equal. */
+    public Span at(long watermark) {
+        List<Time> seen = history.getTimesList().stream()
+                .filter(time ->
+                        time.getKeptAt() <= watermark && (time.getExpiredAt() == 0 || watermark < time.getExpiredAt()))
+                .map(time -> time.toBuilder().clearExpiredAt().build())
+                .toList();
+        return new Span(seen, gapsAmong(seen));
+    }
+
+    private static List<Gap> gapsAmong(List<Time> times) {
+        List<Gap> gaps = new ArrayList<>();
+        for (int i = 1; i < times.size(); i++) {
+            if (times.get(i).getFollowsAbandoned()) {
+                gaps.add(new Gap(times.get(i - 1).getAsOf(), times.get(i).getAsOf()));
+            }
+        }
+        return gaps;
+    }
+
+    /**
+     * The keys of expired and abandoned times. They may be deleted once the history's watermark has reached {@link #changedAt}, since
+     * every later delete then lies above the watermarks at which an expired time is seen.
+     */
+    public List<KeyRange> deadKeys() {
+        List<Time> times = times();
+        long firstLive = times.isEmpty() ? latest() : times.getFirst().getAsOf();
+        List<Gap> gaps = new ArrayList<>(gapsAmong(times));
+        if (!times.isEmpty() && history.getCopy().getFollowsAbandoned()) {
+            gaps.add(new Gap(times.getLast().getAsOf(), history.getCopy().getAsOf()));
+        }
+        List<KeyRange> dead = new ArrayList<>(List.of(new KeyRange(Key.EMPTY, prefixOf(firstLive))));
+        gaps.forEach(gap ->
+                KeyRange.between(prefixOf(gap.after + 1), prefixOf(gap.before)).ifPresent(dead::add));
+        return dead;
+    }
+
+    public boolean isDead(long asOf) {
+        return deadKeys().stream().anyMatch(keys -> keys.contains(prefixOf(asOf)));
+    }
+
+    /** The start of the period that a moment lies in. */
+    public long periodOf(long micros) {
+        return micros - Math.floorMod(micros, history.getEveryMicros());
+    }
+
+    /** How many whole periods the history goes back. */
+    public long periodsKept() {
+        return history.getKeepMicros() / history.getEveryMicros();
+    }
+
+    /** When each time was due whose period has ended without one by this moment, as far back as times are kept. */
+    public List<Long> missedBy(long micros) {
+        long every = history.getEveryMicros();
+        long present = periodOf(micros);
+        long oldest = present - periodsKept() * every;
+        LongStream overdue = isStopped()
+                ? LongStream.empty()
+                : LongStream.iterate(
+                        Math.max(history.getDueAt(), oldest), due -> due < present, due -> periodOf(due) + every);
+        List<Long> missed = LongStream.concat(history.getMissedList().stream().mapToLong(Long::longValue), overdue)
+                .boxed()
+                .toList();
+        long since =
+                times().isEmpty() ? oldest : Math.min(oldest, times().getFirst().getAsOf());
+        return missed.stream()
+                .skip(Math.max(0, missed.size() - MAX_TIMES))
+                .filter(due -> due >= since)
+                .toList();
+    }
+}
