@@ -1,6 +1,5 @@
 package io.minitable.acceptance.samples;
 
-import org.junit.jupiter.api.AfterEach;
 import static io.minitable.acceptance.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -19,6 +18,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +33,15 @@ class TableHistoryTest {
     @BeforeAll
     static void start() {
         cluster = TestCluster.start(
-                1, 1, Map.of("backup.locations", backups.toString(), "sample.retention", "1h", "gateway.history_shortest_every", "1s"));
+                1,
+                1,
+                Map.of(
+                        "backup.locations",
+                        backups.toString(),
+                        "sample.retention",
+                        "1h",
+                        "gateway.history_shortest_every",
+                        "1s"));
     }
 
     @AfterAll
@@ -42,13 +50,13 @@ class TableHistoryTest {
     }
 
     @AfterEach
-void dropTables() throws SQLException {
-for (List<String> row : cluster.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
-cluster.execute("DROP TABLE IF EXISTS " + row.getFirst() + " CASCADE");
-}
-}
+    void dropTables() throws SQLException {
+        for (List<String> row : cluster.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
+            cluster.execute("DROP TABLE IF EXISTS " + row.getFirst() + " CASCADE");
+        }
+    }
 
-/** Of 4,000 pages, with samples of 10% and 50%. */
+    /** Of 4,000 pages, with samples of 10% and 50%. */
     private static void create(String table) throws SQLException {
         cluster.execute(
                 "CREATE TABLE %s (url text PRIMARY KEY, lang text, status int, bytes int)".formatted(table),
@@ -232,10 +240,10 @@ cluster.execute("DROP TABLE IF EXISTS " + row.getFirst() + " CASCADE");
         assertAuditIsClean("loads_history");
 
         cluster.execute("DROP TABLE loads CASCADE", "CALL minitable.restore('%s')".formatted(location));
-awaitRows("loads_history", all);
-assertThat(cluster.value("SELECT table_name FROM minitable.histories")).isEqualTo("loads");
+        awaitRows("loads_history", all);
+        assertThat(cluster.value("SELECT table_name FROM minitable.histories")).isEqualTo("loads");
 
-cluster.execute(
+        cluster.execute(
                 "DROP TABLE loads_history CASCADE",
                 "CALL minitable.restore('%s', table_name => 'loads_history')".formatted(location));
         awaitRows("loads_history", all);
@@ -263,7 +271,6 @@ cluster.execute(
         cluster.execute("CALL minitable.keep_history('bodies', '50%', '1 second', '1 second')");
         assertThat(await().atMost(PATIENCE).ignoreExceptions().until(() -> query("minitable", languages), _ -> true))
                 .containsExactly(List.of("de"), List.of("en"));
-        
     }
 
     @Test
