@@ -36,6 +36,14 @@ final class Dialers {
         return isSpread ? otherFor(address) : assign(address);
     }
 
+    /**
+     * Whether the peer may have a second connection. With hundreds of peers each is used so seldom that none of its packets is shared, and
+     * twice as many made a client whose packets were scarce ten times as slow.
+     */
+    boolean mayBypass(String address) {
+        return firstPeers.contains(address);
+    }
+
     private synchronized Dialer assign(String address) {
         if (firstPeers.size() < PEERS_ON_FIRST || firstPeers.contains(address)) {
             firstPeers.add(address);

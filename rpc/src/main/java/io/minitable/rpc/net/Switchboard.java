@@ -146,7 +146,7 @@ final class Switchboard {
             // Always in a later task, so that a refusal never calls back into a caller that has not returned yet.
             answer.whenCompleteAsync((response, failure) -> Futures.settle(result, response, failure), loop);
             Consumer<OutboundConnection> call = connection -> connection.call(method, request, timeout, answer);
-            if (method.urgency().apply(request) == Urgency.OVERTAKING) {
+            if (method.urgency().apply(request) == Urgency.OVERTAKING && live.mayBypass(address)) {
                 dialer(method, address).withPromptConnectionTo(address, call);
             } else {
                 dialer(method, address).withConnectionTo(address, call);
