@@ -26,6 +26,9 @@ public final class BufferedStore implements Store {
     /** Each snapshot ends a run early, so only this many small ones in a row show that the store is quiet. */
     private static final int QUIET_RUNS = 64;
 
+    /** Never added to. */
+    private static final EditBuffer NO_EDITS = new EditBuffer();
+
     private final Store store;
     private final Executor background;
     private final long runBytes;
@@ -199,7 +202,10 @@ public final class BufferedStore implements Store {
     }
 
     private synchronized long endRun(@Nullable Runnable sequel) {
-        if (gathering.bytes() > 0 || sequel != null) {
+        if (gathering.bytes() == 0 && sequel != null && smallRuns < QUIET_RUNS) {
+            // Snapshots come in bursts, and each would take a buffer that has grown to its size.
+            waiting.addLast(new Run(++lastRunNumber, NO_EDITS, sequel));
+        } else if (gathering.bytes() > 0 || sequel != null) {
             waiting.addLast(new Run(++lastRunNumber, gathering, sequel));
             waitingBytes += gathering.bytes();
             gathering = spare == null ? new EditBuffer() : spare;
@@ -244,9 +250,9 @@ public final class BufferedStore implements Store {
         passedRunNumber = run.number();
         waitingBytes -= run.edits().bytes();
         smallRuns = run.edits().bytes() >= runBytes / 8 ? 0 : Math.min(QUIET_RUNS, smallRuns + 1);
-        if (smallRuns < QUIET_RUNS) {
+        if (smallRuns < QUIET_RUNS && run.edits().bytes() > 0) {
             run.edits().clear();
-            spare = run.edits();
+            spare = spare != null && spare.capacity() > run.edits().capacity() ? spare : run.edits();
         }
     }
 

@@ -58,6 +58,11 @@ final class EditBuffer implements Batch {
         return bytes;
     }
 
+    /** The bytes that it can hold without growing. */
+    long capacity() {
+        return spaces.values().stream().mapToLong(PackedEdits::capacity).sum();
+    }
+
     void replayInKeyOrder(Batch target) {
         spans.forEach(target::delete);
         spaces.forEach((space, edits) -> edits.replayInKeyOrder(space, target));

@@ -94,6 +94,10 @@ final class PackedEdits {
         }
     }
 
+    int capacity() {
+        return edits.capacity();
+    }
+
     /** Keeps the memory for the next edits. */
     void clear() {
         edits.clear();
