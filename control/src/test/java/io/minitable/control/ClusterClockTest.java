@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.ReachedTime;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.testing.KnownBug;
@@ -180,6 +181,25 @@ class ClusterClockTest {
                 cluster.gateway.process.nanoTime());
         cluster.world.runFor(Duration.ofSeconds(10));
         assertThat(clock.lowerBoundMicros()).isGreaterThan(ahead + 5_000_000);
+    }
+
+    @Test
+    void aLowerBoundIsTakenFromAnotherNodeOnlyIfItIsOfTheSameClockAndWithinItsBounds() {
+        cluster = new VirtualCluster(1, 0);
+        watch(3);
+        NodeClock clock = cluster.gateway.agent.clock();
+        ReachedTime own = clock.reached();
+        long upper = clock.upperBoundMicros();
+        ReachedTime later = own.toBuilder().setMicros(upper).build();
+
+        clock.observe(later.toBuilder().setEpoch(own.getEpoch() + 1).build());
+        clock.observe(later.toBuilder().setRun(own.getRun() + 1).build());
+        clock.observe(later.toBuilder().setMicros(upper + 1).build());
+        clock.observe(own.toBuilder().setMicros(own.getMicros() - 1).build());
+        assertThat(clock.lowerBoundMicros()).isEqualTo(own.getMicros()).isLessThan(upper);
+
+        clock.observe(later);
+        assertThat(clock.lowerBoundMicros()).isEqualTo(upper);
     }
 
     @Test

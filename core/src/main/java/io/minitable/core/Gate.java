@@ -29,6 +29,9 @@ public enum Gate {
     /** The keeper offers watermarks to gateways before it commits them, and confirms them afterwards. */
     OFFERED_WATERMARKS(6),
 
+    /** The answers to reports and deliveries say what time the clock has reached. */
+    PASSED_TIME(6),
+
     /** Gateways ask each other for the rows of {@code minitable.panels}. */
     PANEL_LISTS(6),
 

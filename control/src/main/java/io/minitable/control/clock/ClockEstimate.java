@@ -1,6 +1,7 @@
 package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.ReachedTime;
 
 /**
  * Bounds on the cluster's time, from readings of one epoch. The leader took a reading at some instant between the
@@ -44,6 +45,14 @@ record ClockEstimate(ClockReading latest, long atNanos, long lowerMicros, long u
         }
         ClockReading highest = next.latest.getCeilingMicros() >= latest.getCeilingMicros() ? next.latest : latest;
         return new ClockEstimate(highest, next.atNanos, lower, upper);
+    }
+
+    /** Only the controllers' own word moves a node to another clock, or past its upper bound. */
+    ClockEstimate raisedBy(ReachedTime reached, long nowNanos) {
+        boolean isSameClock = reached.getEpoch() == latest.getEpoch() && reached.getRun() == latest.getRun();
+        return isSameClock && lowerAt(nowNanos) < reached.getMicros() && reached.getMicros() <= upperAt(nowNanos)
+                ? new ClockEstimate(latest, nowNanos, reached.getMicros(), upperAt(nowNanos))
+                : this;
     }
 
     /** The most that the cluster's clock can have gained in this time, with a microsecond for the reading's rounding. */

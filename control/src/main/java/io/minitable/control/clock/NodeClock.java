@@ -1,6 +1,7 @@
 package io.minitable.control.clock;
 
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.ReachedTime;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.ClusterClock;
 import java.util.Optional;
@@ -48,6 +49,22 @@ public final class NodeClock implements ClusterClock {
             missedMicros = 0;
         }
         dated = estimate.latest().hasUnmeasuredMicros() ? estimate : dated;
+    }
+
+    @Override
+    public synchronized void observe(ReachedTime reached) {
+        ClockEstimate known = estimate;
+        if (known != null) {
+            estimate = known.raisedBy(reached, nanoTime.getAsLong());
+        }
+    }
+
+    @Override
+    public ReachedTime reached() {
+        ClockEstimate known = estimate;
+        return known == null
+                ? ReachedTime.getDefaultInstance()
+                : ClusterClock.reached(known.latest(), lowerBound(known, nanoTime.getAsLong()));
     }
 
     @Override

@@ -4,11 +4,13 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
+import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.NodeRef;
@@ -168,6 +170,10 @@ public final class WatermarkKeeper implements ControlPlugin {
         var _ = doubts.history();
         FrontierReportReply.Builder reply =
                 FrontierReportReply.newBuilder().setOfferedIntervalMicros(LOOP_SHARES * reports.roundMicros());
+        if (Gate.PASSED_TIME.isOpenAt(context.catalog().clusterVersion())) {
+            ClockReading now = context.clock();
+            reply.setReached(ClusterClock.reached(now, now.getNowMicros()));
+        }
         report.getReplicasList().stream()
                 .map(ReplicaReport::getTableId)
                 .distinct()
@@ -213,7 +219,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         return waitFor(pastEarlierLeaders(request))
                 .thenCompose(_ -> waitFor(request))
                 .thenCompose(_ -> context.confirmLeadership())
-                .thenApply(_ -> answer(request, Long.MAX_VALUE));
+                .thenApply(_ -> answer(request, Long.MAX_VALUE).build());
     }
 
     /**
@@ -228,11 +234,12 @@ public final class WatermarkKeeper implements ControlPlugin {
                 || !request.getTableIdsList().stream().allMatch(id -> isCertain(id) && before.allows(id, offered))) {
             return CompletableFuture.completedFuture(newReply().build());
         }
+        ClockReading onArrival = context.clock();
         return waitFor(request)
                 .thenCombine(
                         context.confirmLeadership(),
                         (_, _) -> hasReached(request) && before.equals(given())
-                                ? answer(request, offered)
+                                ? answer(request, offered).setClockOnArrival(onArrival).build()
                                 : newReply().build());
     }
 
@@ -258,12 +265,12 @@ public final class WatermarkKeeper implements ControlPlugin {
         return given;
     }
 
-    private WatermarkReply answer(WatermarkRequest request, long highest) {
+    private WatermarkReply.Builder answer(WatermarkRequest request, long highest) {
         WatermarkReply.Builder reply = newReply();
         for (long tableId : request.getTableIdsList()) {
             reply.addTables(give(describe(committed(tableId, highest))));
         }
-        return reply.build();
+        return reply;
     }
 
     private TableWatermark give(TableWatermark table) {

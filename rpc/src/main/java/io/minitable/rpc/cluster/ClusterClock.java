@@ -1,6 +1,7 @@
 package io.minitable.rpc.cluster;
 
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.ReachedTime;
 import java.util.OptionalLong;
 
 /** A node's bounds on the cluster's time, in microseconds since the Unix epoch. Any thread may read them. */
@@ -20,6 +21,15 @@ public interface ClusterClock {
      */
     static long eraOf(ClockReading reading) {
         return reading.getRun() ^ reading.getUnbrokenSinceMicros();
+    }
+
+    /** Says that the clock of this reading has reached a time. */
+    static ReachedTime reached(ClockReading reading, long micros) {
+        return ReachedTime.newBuilder()
+                .setEpoch(reading.getEpoch())
+                .setRun(reading.getRun())
+                .setMicros(micros)
+                .build();
     }
 
     Bounds bounds();
@@ -53,4 +63,15 @@ public interface ClusterClock {
      * forward since this node last heard.
      */
     default void observe(ClockReading reading, long sentNanos) {}
+
+    /** The lower bound, for another node to {@link #observe(ReachedTime)}. */
+    default ReachedTime reached() {
+        return ReachedTime.getDefaultInstance();
+    }
+
+    /**
+     * Takes another node's lower bound, which holds here too once it has arrived. A bound trails by the quickest recent trip, so frequent
+     * messages keep it much closer than heartbeats do. Ticks go by it, and every watermark waits for the latest of them.
+     */
+    default void observe(ReachedTime reached) {}
 }

@@ -124,6 +124,9 @@ public final class WatermarkReader {
                 throw SqlState.UNAVAILABLE.error(
                         "these controllers are behind this node: they were restored, or given up by a force");
             }
+            if (reply.hasClockOnArrival()) {
+                cluster.clock().observe(reply.getClockOnArrival(), sentNanos);
+            }
             cluster.clock().observe(reply.getClock(), sentNanos);
             long era = cluster.clock().bounds().era();
             if (era != knownEra && era != ClusterClock.eraOf(reply.getClock())) {

@@ -167,6 +167,7 @@ final class FrontierReporter {
                     inFlight = false;
                     appetite.follow(failure == null ? reply : FrontierReportReply.getDefaultInstance());
                     if (failure == null) {
+                        clock.observe(reply.getReached());
                         watermarks = reply.getWatermarksMap();
                         served.answered(sent, reply);
                     }

@@ -11,6 +11,8 @@ import io.minitable.protocol.Segment;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.core.Gate;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.ForwardMethods;
 import java.time.Duration;
@@ -26,6 +28,7 @@ final class Intake {
     private static final Duration DIGESTION = Duration.ofSeconds(3);
 
     private final Environment environment;
+    private final Cluster cluster;
     private final Replicas replicas;
     private final SampleMeters meters;
     private final FeedLists lists;
@@ -36,8 +39,9 @@ final class Intake {
     private final AtomicLong waitingCatchUpBytes = new AtomicLong();
     private long busyUntilNanos;
 
-    Intake(Environment environment, Replicas replicas, SampleMeters meters, Appetite appetite) {
+    Intake(Environment environment, Cluster cluster, Replicas replicas, SampleMeters meters, Appetite appetite) {
         this.environment = environment;
+        this.cluster = cluster;
         this.replicas = replicas;
         this.meters = meters;
         this.lists = new FeedLists(environment.loop(), replicas, this::applyWholly);
@@ -84,6 +88,9 @@ final class Intake {
             reply.setOfferedIntervalMicros(appetite.intervalMicros());
         }
         replicas.changed();
+        if (Gate.PASSED_TIME.isOpenAt(cluster.version())) {
+            reply.setReached(cluster.clock().reached());
+        }
         return reply.build();
     }
 

@@ -37,7 +37,7 @@ public final class SampleServer implements Role {
         Replicas replicas = new Replicas(environment, storage, meters, check);
         SampleServer server = new SampleServer(environment, replicas, new DiskWatch(environment, storage));
         Appetite appetite = new Appetite(environment.loop());
-        Intake intake = new Intake(environment, replicas, meters, appetite);
+        Intake intake = new Intake(environment, cluster, replicas, meters, appetite);
         FrontierReporter reporter = new FrontierReporter(
                 environment,
                 cluster,

@@ -3,6 +3,7 @@ package io.minitable.tablet.forward;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablets;
 
 /**
@@ -11,7 +12,7 @@ import io.minitable.tablet.api.LocalTablets;
  * @param reader reads views of tablets
  * @param messageBytes about the most that one message carries
  */
-record ForwardContext(Environment environment, LocalTablets tablets, Worker reader, int messageBytes) {
+record ForwardContext(Environment environment, ClusterClock clock, LocalTablets tablets, Worker reader, int messageBytes) {
 
     /** What one kind of message has cost. */
     record Traffic(Counter messages, Counter bytes, Counter failures) {

@@ -45,6 +45,7 @@ public final class Forwarder {
         this.lag = new LagMeter(environment.meters(), "committed");
         this.context = new ForwardContext(
                 environment,
+                cluster.clock(),
                 tablets,
                 environment.newWorker("forward-read", CatchUp.MAX_STEPS),
                 Math.clamp(settings.bytes("tablet.forward_message_bytes", 2 << 20), 1, (int) MAX_MESSAGE_BYTES));

@@ -146,6 +146,7 @@ final class LiveStream {
                         listed.wakeAll();
                     }
                     if (failure == null) {
+                        context.clock().observe(reply.getReached());
                         draft.answered(reply, this::answered);
                     } else {
                         traffic.failures().increment();
