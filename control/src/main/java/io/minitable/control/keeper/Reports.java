@@ -19,7 +19,7 @@ public final class Reports {
     private static final long LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** About what a report costs the leader's loop, and each replica in it. */
-    private static final long REPORT_MICROS = 60;
+    private static final long REPORT_MICROS = 40;
 
     private static final long REPLICA_MICROS = 5;
 

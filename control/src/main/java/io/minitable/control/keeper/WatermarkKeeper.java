@@ -14,6 +14,7 @@ import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.ShardDescriptor;
@@ -48,7 +49,10 @@ public final class WatermarkKeeper implements ControlPlugin {
     private static final Duration HOLD = Duration.ofSeconds(3);
 
     /** The reports of quick ticks may take the loop's time divided by this. */
-    private static final int LOOP_SHARES = 12;
+    private static final int LOOP_SHARES = 8;
+
+    /** A tick costs each tablet server a dozen packets, so all of them together make at most 20,000 quick ticks a second. */
+    private static final long INTERVAL_MICROS_FOR_A_SERVER = 50;
 
     private final ControlContext context;
     private final Loop loop;
@@ -168,8 +172,10 @@ public final class WatermarkKeeper implements ControlPlugin {
     private FrontierReportReply take(FrontierReport report) {
         reports.put(report);
         var _ = doubts.history();
-        FrontierReportReply.Builder reply =
-                FrontierReportReply.newBuilder().setOfferedIntervalMicros(LOOP_SHARES * reports.roundMicros());
+        FrontierReportReply.Builder reply = FrontierReportReply.newBuilder()
+                .setOfferedIntervalMicros(Math.max(
+                        LOOP_SHARES * reports.roundMicros(),
+                        INTERVAL_MICROS_FOR_A_SERVER * context.countNodes(NodeRole.TABLET)));
         if (Gate.PASSED_TIME.isOpenAt(context.catalog().clusterVersion())) {
             ClockReading now = context.clock();
             reply.setReached(ClusterClock.reached(now, now.getNowMicros()));
