@@ -29,6 +29,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.LagMeter;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
