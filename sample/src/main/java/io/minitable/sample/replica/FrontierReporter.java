@@ -53,7 +53,8 @@ final class FrontierReporter {
     private Map<Long, Long> watermarks = Map.of();
     private boolean scheduled;
     private long slowReports;
-    private boolean inFlight;
+    private int inFlight;
+    private long reports;
     private Loop.@Nullable Timer grace;
     private boolean reportedSinceHeartbeat;
 
@@ -76,7 +77,7 @@ final class FrontierReporter {
     void start() {
         replicas.onChange(this::reportIfMoved);
         environment.loop().every(HEARTBEAT, () -> {
-            if (!reportedSinceHeartbeat && !inFlight) {
+            if (!reportedSinceHeartbeat && inFlight == 0) {
                 report();
             }
             reportedSinceHeartbeat = false;
@@ -95,7 +96,8 @@ final class FrontierReporter {
             scheduled = true;
             environment.loop().execute(() -> {
                 scheduled = false;
-                if (!inFlight) {
+                // A round trip can take as long as a quick tick.
+                if (inFlight == 0 || (inFlight == 1 && served.coversAll())) {
                     reportNowOrSoon(windows());
                 }
             });
@@ -147,7 +149,8 @@ final class FrontierReporter {
             grace.cancel();
             grace = null;
         }
-        inFlight = true;
+        inFlight++;
+        long number = ++reports;
         reportedSinceHeartbeat = true;
         List<Coverage.Window> windows = windows();
         measureLag(windows);
@@ -164,11 +167,13 @@ final class FrontierReporter {
                 .call(KeeperMethods.REPORT_FRONTIERS, sent, ATTEMPT.multipliedBy(factor), TIMEOUT.multipliedBy(factor))
                 .whenComplete((reply, failure) -> {
                     slowReports = environment.loop().nanoTime() - sentNanos < ATTEMPT.toNanos() ? 0 : slowReports + 1;
-                    inFlight = false;
+                    inFlight--;
                     appetite.follow(failure == null ? reply : FrontierReportReply.getDefaultInstance());
                     if (failure == null) {
                         clock.observe(reply.getReached());
                         watermarks = reply.getWatermarksMap();
+                    }
+                    if (failure == null && number == reports) {
                         served.answered(sent, reply);
                     }
                     reportIfMoved();

@@ -15,6 +15,12 @@ import java.util.Set;
  */
 final class ServedBounds {
     private Map<Long, Long> byShard = Map.of();
+    private boolean coversAll;
+
+    /** Whether each replica of the last report had a bound. Only the answer to the latest report can give one. */
+    boolean coversAll() {
+        return coversAll;
+    }
 
     /** Call it for each report, before that is sent. A replica that is left out loses its bound. */
     void stamp(FrontierReport.Builder report, long reachedMicros) {
@@ -27,8 +33,10 @@ final class ServedBounds {
             }
         }
         byShard = raised;
+        coversAll = raised.size() == report.getReplicasCount();
     }
 
+    /** For the latest report only, since a later one may have had a higher frontier. */
     void answered(FrontierReport report, FrontierReportReply reply) {
         Set<Long> doubtful = Set.copyOf(reply.getDoubtfulTableIdsList());
         for (ReplicaReport replica : report.getReplicasList()) {
