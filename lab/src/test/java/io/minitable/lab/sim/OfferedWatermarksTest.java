@@ -29,6 +29,7 @@ class OfferedWatermarksTest {
     private final long tableId = scene.table().id();
     private final Analyst first = analystAt("g1");
     private final Analyst second = analystAt("g2");
+    private final ControllerChannel keeper = new ControllerChannel(scene.cluster.node("g1").process(), scene.cluster.node("g1").agent());
 
     @BeforeEach
     void beginOffers() {
@@ -164,6 +165,8 @@ class OfferedWatermarksTest {
     /** Controllers that were restored with their memory find out when a caller's clock is ahead of theirs. */
     @Test
     void aLeaderThatWasOutrunForgetsWhatItGaveOut() {
+        // The channel finds the leader, so that the next call is quick.
+        assertThat(keeperConfirms(0, 0)).isFalse();
         Offer offer = offerTo(first);
         long ahead = scene.cluster.node("g1").agent().clock().upperBoundMicros() + 10_000;
         assertThat(keeperConfirms(offer.watermark(), ahead)).isFalse();
@@ -209,14 +212,12 @@ class OfferedWatermarksTest {
 
     /** Leaves out the gateway's own checks of the answer. */
     private boolean keeperConfirms(long watermark, long reachedMicros) {
-        SimulatedNode gateway = scene.cluster.node("g1");
         var request = WatermarkRequest.newBuilder()
                 .addTableIds(tableId)
                 .setMinimum(watermark)
                 .setReachedMicros(reachedMicros);
         return scene.world
-                        .await(new ControllerChannel(gateway.process(), gateway.agent())
-                                .call(KeeperMethods.CONFIRM, request.build(), Duration.ofSeconds(5)))
+                        .await(keeper.call(KeeperMethods.CONFIRM, request.build(), Duration.ofSeconds(5)))
                         .getTablesCount()
                 > 0;
     }
