@@ -9,8 +9,8 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
-import io.minitable.protocol.Empty;
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.NodeRef;
@@ -246,7 +246,9 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .thenCombine(
                         context.confirmLeadership(),
                         (_, _) -> hasReached(request) && before.equals(given())
-                                ? answer(request, offered).setClockOnArrival(onArrival).build()
+                                ? answer(request, offered)
+                                        .setClockOnArrival(onArrival)
+                                        .build()
                                 : newReply().build());
     }
 

@@ -29,7 +29,8 @@ class OfferedWatermarksTest {
     private final long tableId = scene.table().id();
     private final Analyst first = analystAt("g1");
     private final Analyst second = analystAt("g2");
-    private final ControllerChannel keeper = new ControllerChannel(scene.cluster.node("g1").process(), scene.cluster.node("g1").agent());
+    private final ControllerChannel keeper = new ControllerChannel(
+            scene.cluster.node("g1").process(), scene.cluster.node("g1").agent());
 
     @BeforeEach
     void beginOffers() {
@@ -168,8 +169,9 @@ class OfferedWatermarksTest {
         // The channel finds the leader, so that the next call is quick.
         assertThat(keeperConfirms(0, 0)).isFalse();
         Offer offer = offerTo(first);
+        scene.world.runFor(MOMENT);
         long ahead = scene.cluster.node("g1").agent().clock().upperBoundMicros() + 10_000;
-        assertThat(keeperConfirms(offer.watermark(), ahead)).isFalse();
+        assertThat(keeperConfirms(0, ahead)).isFalse();
         scene.world.runFor(MOMENT);
 
         assertThat(keeperConfirms(offer.watermark(), 0)).isFalse();

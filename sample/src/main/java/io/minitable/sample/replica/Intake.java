@@ -1,6 +1,7 @@
 package io.minitable.sample.replica;
 
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandChanges;
 import io.minitable.protocol.Delivery;
@@ -11,9 +12,8 @@ import io.minitable.protocol.Segment;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.cluster.Cluster;
-import io.minitable.core.Gate;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.ForwardMethods;
 import java.time.Duration;
 import java.util.List;

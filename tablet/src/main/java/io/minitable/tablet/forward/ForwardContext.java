@@ -12,7 +12,8 @@ import io.minitable.tablet.api.LocalTablets;
  * @param reader reads views of tablets
  * @param messageBytes about the most that one message carries
  */
-record ForwardContext(Environment environment, ClusterClock clock, LocalTablets tablets, Worker reader, int messageBytes) {
+record ForwardContext(
+        Environment environment, ClusterClock clock, LocalTablets tablets, Worker reader, int messageBytes) {
 
     /** What one kind of message has cost. */
     record Traffic(Counter messages, Counter bytes, Counter failures) {
