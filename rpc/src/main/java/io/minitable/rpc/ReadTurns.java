@@ -17,7 +17,7 @@ public final class ReadTurns {
     private final Loop loop;
     private final Rpc rpc;
     private final long intervalNanos;
-    private final int leastRequestsATurn;
+    private final double leastRequestsATurn;
     private final Pace pace;
     private List<Runnable> due = new ArrayList<>();
     private long judgedNanos;
@@ -34,7 +34,7 @@ public final class ReadTurns {
         this.loop = environment.loop();
         this.rpc = environment.rpc();
         this.intervalNanos = intervalNanos;
-        this.leastRequestsATurn = leastRequestsATurn;
+        this.leastRequestsATurn = leastRequestsATurn * environment.settings().count("rpc.turn_threshold_percent", 100) / 100.0;
         this.pace = pace;
         this.judgedNanos = loop.nanoTime();
     }

@@ -1,5 +1,7 @@
 package io.minitable.simulation;
 
+import java.util.ArrayList;
+import io.minitable.rpc.Urgency;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -32,6 +34,9 @@ final class VirtualRpc implements Rpc {
     private final Map<Long, Call> inFlight = new LinkedHashMap<>();
     private List<String> controllers = List.of();
     private long calls;
+
+    /** While sockets are read in turns, the requests that wait for the next. */
+    private @Nullable List<Runnable> unread;
 
     private record Call(String address, CompletableFuture<?> result) {}
 
@@ -94,6 +99,30 @@ final class VirtualRpc implements Rpc {
         return controllers;
     }
 
+    @Override
+    public void readWaitingSockets() {
+        readAllPromptly();
+        unread = new ArrayList<>();
+    }
+
+    @Override
+    public void readAllPromptly() {
+        List<Runnable> requests = unread;
+        unread = null;
+        if (requests != null && !requests.isEmpty()) {
+            process.meters().counter("minitable.rpc.requests.read.in.turns").increment(requests.size());
+            requests.forEach(Runnable::run);
+        }
+    }
+
+    private void read(Urgency urgency, Runnable request) {
+        if (unread != null && urgency == Urgency.NONE) {
+            unread.add(request);
+        } else {
+            request.run();
+        }
+    }
+
     /** Fails the calls to the address that are in flight. */
     void hangUp(String address) {
         for (Call call : inFlight.values()) {
@@ -112,7 +141,7 @@ final class VirtualRpc implements Rpc {
         network.carry(new Packet(self(), address, method, request, false), () -> {
             VirtualProcess peer = network.processAt(address);
             if (peer != null) {
-                peer.run(() -> peer.virtualRpc().handle(method, request, outcome));
+                peer.run(() -> peer.virtualRpc().read(method.urgency().apply(request), () -> peer.virtualRpc().handle(method, request, outcome)));
             }
         });
     }

@@ -1,5 +1,7 @@
 package io.minitable.tablet;
 
+import java.util.stream.Stream;
+import io.minitable.tablet.state.CommitPart;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.core.Gate;
@@ -183,6 +185,11 @@ public final class TabletRole implements Role {
     /** The tablets as the forwarder sees them. Use it on the loop. */
     public LocalTablets tablets() {
         return new CommittedTablets(replicas, ticker);
+    }
+
+    /** The parts of commits that its replicas have. On the tablets' loop only. */
+    public Stream<CommitPart> parts() {
+        return replicas.parts();
     }
 
     private boolean isDiskFull() {

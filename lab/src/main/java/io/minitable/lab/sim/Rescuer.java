@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import java.util.stream.Collectors;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.control.state.ControlState;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
@@ -155,7 +157,7 @@ final class Rescuer {
         for (int round = 0; round < ROUNDS; round++) {
             cluster.heal();
             boolean whole = cluster.holdsWithin(PATIENCE, () -> Simulation.staysWhole(cluster));
-            if (whole && !recoverForgottenTables()) {
+            if (whole && !recover(keptData())) {
                 cluster.nodes().forEach(node -> node.allowHaltAsReplaced(false));
                 return true;
             }
@@ -195,10 +197,27 @@ final class Rescuer {
             }
         }
         forces.forEach(world::await);
-        // A part whose home is in a forgotten table holds up its own table's samples until that one is back, or given
-        // up.
-        if (forces.isEmpty() && !recoverForgottenTables() && !tablets.isEmpty()) {
-            keptData().stream()
+        if (forces.isEmpty() && !tablets.isEmpty()) {
+            releaseHeldParts();
+        }
+    }
+
+    /**
+     * A held part whose home is in a forgotten table holds up its own table's samples until that one is back, or given up. No other
+     * forgotten table may keep a cluster from being whole, so none is touched here, and such a stall fails the run.
+     */
+    private void releaseHeldParts() {
+        Set<Long> homeTableIds = cluster.nodes(NodeRole.TABLET).stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.tabletServer().parts())
+                .filter(part -> part.state() == CommitPart.State.HELD && part.hasCapturedRows())
+                .map(part -> part.hold().getHome().getTableId())
+                .collect(Collectors.toSet());
+        List<KeptData> homes = keptData().stream()
+                .filter(kept -> homeTableIds.contains(kept.getTableId()))
+                .toList();
+        if (!recover(homes)) {
+            homes.stream()
                     .filter(kept -> kept.getDetail().contains(ControlState.FORGOTTEN_END))
                     .forEach(kept -> world.await(cluster.control()
                             .discardTable(kept.getTableId())
@@ -224,10 +243,10 @@ final class Rescuer {
         });
     }
 
-    /** Says whether any table came back. One that had been dropped cannot. */
-    private boolean recoverForgottenTables() {
+    /** Says whether any forgotten table came back. One that had been dropped cannot. */
+    private boolean recover(List<KeptData> listed) {
         boolean any = false;
-        for (KeptData kept : keptData()) {
+        for (KeptData kept : listed) {
             if (kept.getTableId() != 0) {
                 if (kept.getDetail().contains(ControlState.FORGOTTEN_END)
                         && !kept.getName().equals(Operator.TABLE)) {

@@ -376,6 +376,7 @@ public final class Simulation {
         choices.put("tablet.merge_bytes", List.of("400", "4mb"));
         choices.put("tablet.write_buffer_bytes", List.of("4kb", "64mb"));
         choices.put("tablet.shortest_tick", List.of("10ms", "25ms", "10ms", "10ms", "10ms", "10ms", "1s", "1s"));
+        choices.put("rpc.turn_threshold_percent", List.of("1", "100"));
         choices.put("tablet.tick", List.of("50ms", "50ms", "100ms"));
         Map<String, String> settings = new TreeMap<>();
         choices.forEach((name, values) -> settings.put(name, Faults.any(values, random)));

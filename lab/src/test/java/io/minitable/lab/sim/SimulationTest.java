@@ -39,6 +39,7 @@ class SimulationTest {
                         "minitable.sample.audit.rows",
                         "minitable.sample.lost.histories",
                         "minitable.forward.messages ahead",
+                        "minitable.rpc.requests.read.in.turns",
                         "minitable.tablet.commit.overdue.parts",
                         "minitable.tablet.commit.read.waits",
                         "simulation.commits list 40001",
