@@ -38,6 +38,11 @@ final class RequestWindow {
     /** Past this, the tablet has enough to do, and one large request serves it better than several small ones. */
     private static final int ENOUGH_BYTES = 64 * 1024;
 
+    private static final int LEAST_ALLOWANCE_BYTES = 4 * 1024;
+
+    /** An allowance that was halved is back after six requests. */
+    private static final int ALLOWANCE_PARTS = 8;
+
     private final Deque<Request> requests = new ArrayDeque<>();
     private final Map<Key, Latest> latest = new HashMap<>();
 
@@ -49,6 +54,12 @@ final class RequestWindow {
     private final ParkedWrites parked;
     private long clientId;
     private int bytes;
+
+    /**
+     * The size at which a new request is full. A tablet refuses what it cannot begin within a second, and by then the bytes have been sent
+     * and parsed. So its clients shrink their requests until all fit that second, and the rest waits in their queues, where it costs nothing.
+     */
+    private int allowanceBytes = WriteQueues.MAX_REQUEST_BYTES;
 
     /** The first and the last request that have a parked write, or 0. */
     private long firstParked;
@@ -190,7 +201,22 @@ final class RequestWindow {
     }
 
     boolean hasRoom() {
-        return requests.size() < MAX_REQUESTS && bytes < ENOUGH_BYTES;
+        return requests.size() < MAX_REQUESTS && bytes < Math.min(ENOUGH_BYTES, allowanceBytes);
+    }
+
+    int allowanceBytes() {
+        return allowanceBytes;
+    }
+
+    /** Notes that the tablet was too busy for a request of this size. */
+    void noteRefused(int requestBytes) {
+        allowanceBytes = Math.clamp(requestBytes / 2, LEAST_ALLOWANCE_BYTES, allowanceBytes);
+    }
+
+    /** Notes that the tablet has answered some writes. */
+    void noteServed() {
+        time.noteServed();
+        allowanceBytes = Math.min(WriteQueues.MAX_REQUEST_BYTES, allowanceBytes + allowanceBytes / ALLOWANCE_PARTS);
     }
 
     /** Gives each write its position, and the write that it follows. */

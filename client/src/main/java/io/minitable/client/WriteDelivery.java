@@ -209,8 +209,9 @@ final class WriteDelivery {
         NodeRef node = route.target();
         Servers.Server server = servers.at(node.getAddress());
         attempt.setTicket(server.ticket);
+        WriteRequest sent = attempt.build();
         part.attempts
-                .ask(route, TabletMethods.WRITE, attempt.build(), Attempts.PATIENCE)
+                .ask(route, TabletMethods.WRITE, sent, Attempts.PATIENCE)
                 .whenComplete((response, callFailure) -> {
                     if (callFailure == null) {
                         server.ticket = response.getTicket();
@@ -219,6 +220,9 @@ final class WriteDelivery {
                     if (failure != null) {
                         MinitableException error = MinitableException.from(failure);
                         routes.missed(route, node, Redirect.getDefaultInstance(), error);
+                        if (error.is(SqlState.OVERLOADED)) {
+                            window.noteRefused(sent.getSerializedSize());
+                        }
                         retry(
                                 new Part(
                                         part.writes,
@@ -309,7 +313,7 @@ final class WriteDelivery {
     }
 
     private void succeed(Part part, WriteResponse response) {
-        window.time().noteServed();
+        window.noteServed();
         List<Long> results = response.getCommitTimestampsList();
         long latest = 0;
         for (long result : results) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * boundary is known, and queues are joined when they have nothing in flight. On the loop only.
  */
 final class WriteQueues {
-    private static final int MAX_REQUEST_BYTES = 512 * 1024;
+    static final int MAX_REQUEST_BYTES = 512 * 1024;
     private static final int MAX_REQUEST_WRITES = 2_000;
 
     private final Servers servers;
@@ -203,7 +203,7 @@ final class WriteQueues {
             int followers = first.chain.countFollowers(
                     key -> keys.contains(key) && !passed.contains(key) && !parked.has(key),
                     MAX_REQUEST_WRITES - 1,
-                    MAX_REQUEST_BYTES - first.write.bytes());
+                    window.allowanceBytes() - first.write.bytes());
             if (followers < waiting.size()) {
                 return false;
             }
@@ -242,7 +242,7 @@ final class WriteQueues {
         private List<PendingWrite> takeBatch() {
             List<PendingWrite> batch = new ArrayList<>(Math.min(waiting.size(), MAX_REQUEST_WRITES));
             int bytes = 0;
-            while (!waiting.isEmpty() && !isFull(batch.size(), bytes)) {
+            while (!waiting.isEmpty() && batch.size() < MAX_REQUEST_WRITES && bytes < window.allowanceBytes()) {
                 PendingWrite next = waiting.remove();
                 if (!parked.divert(next)) {
                     batch.add(next);

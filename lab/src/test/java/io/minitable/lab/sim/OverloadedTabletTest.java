@@ -2,6 +2,11 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.rpc.cluster.Catalog;
+import java.util.stream.IntStream;
+import io.minitable.core.Settings;
+import java.util.concurrent.atomic.AtomicLong;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
@@ -23,6 +28,44 @@ class OverloadedTabletTest {
 
     private final World world = new World(1);
     private final SimulatedCluster cluster = new SimulatedCluster(world, Map.of(), 3, 2);
+
+    @Test
+    void itsClientsSendLittleThatItRefuses() {
+        cluster.awaitHealthy();
+        world.await(cluster.control().createTable("large", SCHEMA, List.of(), List.of()));
+        Catalog.Table large = cluster.catalog().requireTable("large");
+        List<Table> writers = IntStream.range(0, 24)
+                .mapToObj(number -> MinitableClient.on(
+                                world.start("writer-" + number, Settings.defaults()),
+                                SimulatedCluster.CONTROLLERS,
+                                ClientOptions.DEFAULTS)
+                        .table(large))
+                .toList();
+        world.network().setBytesPerSecond(2_000_000);
+        String body = "x".repeat(16_000);
+        var sent = new AtomicLong();
+        var acknowledged = new AtomicLong();
+        world.network().observe(packet -> {
+            if (packet.message() instanceof WriteRequest request) {
+                sent.addAndGet(request.getMutationsCount());
+            }
+        });
+
+        for (long key = 0; key < 12_000; key++) {
+            if (key == 8_000) {
+                sent.set(0);
+                acknowledged.set(0);
+            }
+            writers.get((int) (key % writers.size()))
+                    .put(List.of(key % 48, body))
+                    .thenRun(acknowledged::incrementAndGet);
+            world.runFor(Duration.ofMillis(3));
+        }
+
+        System.out.println("BURST " + sent + " " + acknowledged);
+        assertThat(acknowledged.get()).as("of the 1,500 that the links carry in 12 s").isGreaterThan(1_350);
+        assertThat(sent.get()).isLessThan(acknowledged.get() * 3 / 2);
+    }
 
     @Test
     void itsLeaderIsNotTakenForLate() {
