@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.minitable.control.placement.Imbalances;
 import io.minitable.control.placement.Layout;
@@ -49,6 +50,8 @@ final class PlacementDriver {
     /** Used on the worker, by one pass at a time. */
     private final Imbalances imbalances;
 
+    private long balanceLeadersAtNanos;
+
     private record Plan(List<Move> moves, List<LeaderBalancer.Handover> handovers) {}
 
     PlacementDriver(
@@ -67,6 +70,7 @@ final class PlacementDriver {
         this.changes = changes;
         this.merges = merges;
         this.imbalances = new Imbalances(term.settings()::balancePatience);
+        this.balanceLeadersAtNanos = term.nowNanos();
     }
 
     /** The replicas for new tablets. */
@@ -120,7 +124,7 @@ final class PlacementDriver {
 
         CompletableFuture<Void> finish() {
             long nowNanos = term.nowNanos();
-            return planner.call(() -> plan(picture.layout(), nowNanos)).thenAccept(plan -> {
+            return planner.call(() -> plan(picture.layout(), picture.unreadyIds, nowNanos)).thenAccept(plan -> {
                 repairs = plan.moves().stream().anyMatch(move -> move.reason() == Move.Reason.REPAIR);
                 carryOut(plan, picture.placed);
             });
@@ -135,6 +139,7 @@ final class PlacementDriver {
     /** Filled on the loop, and then only read, on the worker. */
     private final class Picture {
         final List<Server> servers = nodes.servers(NodeRole.TABLET);
+        final Set<Long> unreadyIds = changes.unreadyIds();
         final Map<Long, Tablet> placed = new LinkedHashMap<>();
         final List<Layout.Transfer> transferring = new ArrayList<>();
 
@@ -151,7 +156,7 @@ final class PlacementDriver {
         }
     }
 
-    private Plan plan(Layout layout, long nowNanos) {
+    private Plan plan(Layout layout, Set<Long> unreadyIds, long nowNanos) {
         ControlSettings settings = term.settings();
         List<Move> moves = new ArrayList<>(
                 new ReplicaRepairer(layout, settings.tabletReplicas(), 2 * settings.movesPerServer()).plan());
@@ -160,7 +165,13 @@ final class PlacementDriver {
         }
         moves.addAll(
                 new ReplicaBalancer(layout, settings.movesPerServer(), imbalances.lasting(layout, nowNanos)).plan());
-        return new Plan(moves, new LeaderBalancer(layout).plan());
+        var leaders = new LeaderBalancer(layout);
+        List<LeaderBalancer.Handover> handovers = new ArrayList<>(leaders.evacuate(unreadyIds));
+        if (nowNanos - balanceLeadersAtNanos >= 0) {
+            balanceLeadersAtNanos = nowNanos + LeaderBalancer.pauseFor(layout.serverCount()).toNanos();
+            handovers.addAll(leaders.balance());
+        }
+        return new Plan(moves, handovers);
     }
 
     private void carryOut(Plan plan, Map<Long, Tablet> before) {

@@ -1,5 +1,7 @@
 package io.minitable.control.leader;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.control.placement.Move;
@@ -32,7 +34,9 @@ final class TabletChanges {
     private static final Duration REST_AFTER_OPERATOR = Duration.ofMinutes(10);
     private static final Duration REST_AFTER_LOAD = Duration.ofMinutes(10);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+    private static final Duration UNREADY_FOR = Duration.ofSeconds(5);
 
+    private final Map<Long, Long> unreadyAtNanos = new HashMap<>();
     private final Term term;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
@@ -245,8 +249,16 @@ final class TabletChanges {
                                         .setTabletId(tabletId)
                                         .setTo(successor)
                                         .build());
+                    } else {
+                        unreadyAtNanos.put(successor.getId(), term.nowNanos());
                     }
                 });
+    }
+
+    /** The servers that have just turned down a handover. */
+    Set<Long> unreadyIds() {
+        unreadyAtNanos.values().removeIf(nanos -> term.nowNanos() - nanos > UNREADY_FOR.toNanos());
+        return Set.copyOf(unreadyAtNanos.keySet());
     }
 
     void count(String kind) {

@@ -168,6 +168,10 @@ public final class Layout {
         holder(transfer.to()).incoming++;
     }
 
+    public int serverCount() {
+        return holders.size();
+    }
+
     public Collection<Tablet> tablets() {
         return tablets.values();
     }

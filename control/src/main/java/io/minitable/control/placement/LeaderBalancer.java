@@ -1,5 +1,8 @@
 package io.minitable.control.placement;
 
+import java.util.Set;
+import java.time.Duration;
+import java.util.function.BiPredicate;
 import io.minitable.control.placement.Layout.Holder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,11 +15,16 @@ import java.util.Map;
  * forwarding, and the watermark waits for the slowest one.
  */
 public final class LeaderBalancer {
-    /** A handover stalls its tablet for a moment, so only a few leave one server in a pass. */
-    private static final int BALANCING_HANDOVERS_PER_SERVER = 2;
+    /** A server that has just started should not get all its leaders at once. So one pass takes from a server only this many, or an eighth of its share. */
+    private static final int LEAST_HANDOVERS_PER_SERVER = 2;
+
+    private static final int REPLICAS_FOR_EACH_HANDOVER = 24;
 
     /** A server leads a third of its replicas, and a handover costs far less than a move. */
     private static final double TOLERANCE_SHARE = 0.25;
+
+    private static final Duration PAUSE_PER_SERVER = Duration.ofMillis(80);
+    private static final int MOST_PAUSE_SERVERS = 64;
 
     private final Layout layout;
     private final Map<Long, Double> ledLoad = new HashMap<>();
@@ -30,7 +38,31 @@ public final class LeaderBalancer {
         layout.tablets().forEach(tablet -> shift(tablet.leader(), layout.weight(tablet)));
     }
 
-    public List<Handover> plan() {
+    /**
+     * Takes the leaders from the servers that should have none. That cannot wait.
+     *
+     * @param unreadyIds servers that have turned down a handover, and are chosen last
+     */
+    public List<Handover> evacuate(Set<Long> unreadyIds) {
+        return plan(
+                Comparator.<Long, Boolean>comparing(unreadyIds::contains).thenComparingDouble(this::load),
+                (tablet, _) -> !layout.holder(tablet.leader()).server.takesLeaders());
+    }
+
+    /** Evens out the leaders of the other servers. */
+    public List<Handover> balance() {
+        return plan(Comparator.comparingDouble(this::load), this::isWorthwhile);
+    }
+
+    /**
+     * The pause between two passes that {@link #balance}. A handover holds up the watermark for a few round trips, and any number of them at
+     * the same moment cost no more than one. So a large cluster, which always has some to make, saves them up.
+     */
+    public static Duration pauseFor(int serverCount) {
+        return PAUSE_PER_SERVER.multipliedBy(Math.min(serverCount, MOST_PAUSE_SERVERS));
+    }
+
+    private List<Handover> plan(Comparator<Long> bestFirst, BiPredicate<Tablet, Long> isWanted) {
         List<Handover> handovers = new ArrayList<>();
         for (Tablet tablet : layout.tablets()) {
             if (tablet.freedom() == Tablet.Freedom.BUSY) {
@@ -39,22 +71,22 @@ public final class LeaderBalancer {
             layout.holdersOf(tablet).stream()
                     .filter(holder -> holder.id() != tablet.leader() && holder.server.takesLeaders())
                     .map(Holder::id)
-                    .min(Comparator.comparingDouble(this::load))
-                    .filter(lightest -> isWorthwhile(tablet, lightest))
-                    .ifPresent(lightest -> handovers.add(handOver(tablet, lightest)));
+                    .min(bestFirst)
+                    .filter(best -> isWanted.test(tablet, best))
+                    .ifPresent(best -> handovers.add(handOver(tablet, best)));
         }
         return handovers;
     }
 
     private boolean isWorthwhile(Tablet tablet, long successor) {
-        if (!layout.holder(tablet.leader()).server.takesLeaders()) {
-            return true;
-        }
+        Holder leader = layout.holder(tablet.leader());
         double gain = load(tablet.leader()) - layout.weight(tablet) - load(successor);
         // A successor that is light only if its own handover succeeds can wait for the next pass.
-        return gain > TOLERANCE_SHARE * layout.tolerance()
+        return leader.server.takesLeaders()
+                && gain > TOLERANCE_SHARE * layout.tolerance()
                 && !handedOver.containsKey(successor)
-                && handedOver.getOrDefault(tablet.leader(), 0) < BALANCING_HANDOVERS_PER_SERVER;
+                && handedOver.getOrDefault(tablet.leader(), 0)
+                        < Math.max(LEAST_HANDOVERS_PER_SERVER, leader.tabletIds.size() / REPLICAS_FOR_EACH_HANDOVER);
     }
 
     private Handover handOver(Tablet tablet, long successor) {

@@ -24,25 +24,42 @@ final class ReplicaChooser {
     private static final Comparator<Rank> BEST_FIRST = Comparator.comparing(Rank::silent)
             .thenComparingInt(Rank::overlap)
             .thenComparingDouble(Rank::shortage)
-            .thenComparing(rank -> rank.holder().server.slow())
+            .thenComparing(Rank::shunned)
             .thenComparing(Rank::loaded)
             .thenComparingInt(Rank::copysetCost)
             .thenComparingLong(rank -> Math.round(rank.holder().load / Layout.EMPTY_WEIGHT))
             .thenComparingInt(Rank::sharedTablets);
 
     private final Layout layout;
+    private final boolean shunsSlowServers;
 
     private record Rank(
             Holder holder,
             boolean silent,
             int overlap,
             double shortage,
+            boolean shunned,
             boolean loaded,
             int copysetCost,
             int sharedTablets) {}
 
+    /** For replicas that have to be copied, which would burden a slow server further. */
     ReplicaChooser(Layout layout) {
+        this(layout, true);
+    }
+
+    private ReplicaChooser(Layout layout, boolean shunsSlowServers) {
         this.layout = layout;
+        this.shunsSlowServers = shunsSlowServers;
+    }
+
+    /** For empty replicas. A server is slow for minutes, and the share that it missed would have to be copied to it afterwards. */
+    static ReplicaChooser forNewTablets(Layout layout) {
+        return new ReplicaChooser(layout, false);
+    }
+
+    private boolean isShunned(Holder holder) {
+        return shunsSlowServers && holder.server.slow();
     }
 
     /** The best of the candidates to hold a tablet together with {@code kept}. */
@@ -52,7 +69,7 @@ final class ReplicaChooser {
         for (Holder holder : eligible) {
             if (!kept.contains(holder)) {
                 candidates.add(holder);
-                lightest = holder.server.takesReplicas() && !holder.server.slow() && layout.shortage(holder) == 0
+                lightest = holder.server.takesReplicas() && !isShunned(holder) && layout.shortage(holder) == 0
                         ? Math.min(lightest, holder.load)
                         : lightest;
             }
@@ -64,6 +81,7 @@ final class ReplicaChooser {
                         !holder.server.takesReplicas(),
                         holder.overlap(kept),
                         layout.shortage(holder),
+                        isShunned(holder),
                         holder.load > heavy,
                         copysetCost(holder, kept),
                         sharedTablets(holder, kept)))

@@ -51,7 +51,7 @@ public final class TablePlacer {
 
     private TablePlacer(Layout layout, int replicaCount) {
         this.layout = layout;
-        this.chooser = new ReplicaChooser(layout);
+        this.chooser = ReplicaChooser.forNewTablets(layout);
         this.replicaCount = replicaCount;
         this.everyone = layout.holders().stream()
                 .filter(holder -> !holder.server.draining())

@@ -1,5 +1,6 @@
 package io.minitable.control.placement;
 
+import java.util.Set;
 import io.minitable.core.Locality;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,7 +103,9 @@ final class ModelCluster {
             Layout layout = layout();
             List<Move> moves = new ArrayList<>(new ReplicaRepairer(layout, 3, 4).plan());
             moves.addAll(new ReplicaBalancer(layout, 2, new Imbalances(() -> Duration.ZERO).lasting(layout, 0)).plan());
-            List<LeaderBalancer.Handover> handovers = new LeaderBalancer(layout).plan();
+            var balancer = new LeaderBalancer(layout);
+            List<LeaderBalancer.Handover> handovers = new ArrayList<>(balancer.evacuate(Set.of()));
+            handovers.addAll(balancer.balance());
             if (moves.isEmpty() && handovers.isEmpty()) {
                 return all;
             }

@@ -225,6 +225,28 @@ class PlacementTest {
     }
 
     @Test
+    void aSlowServerGetsItsShareOfANewTableAndNoLeaders() {
+        cluster.addZone("a", 4).addZone("b", 4).addZone("c", 4).mark(1, Liveness.UP, false, true);
+
+        cluster.createTablets(240);
+
+        assertThat(cluster.replicasOn(1)).isEqualTo(60);
+        assertThat(cluster.leadersOn(1)).isZero();
+    }
+
+    @Test
+    void aServerThatHasTurnedDownAHandoverIsNotWaitedFor() {
+        cluster.addServers(3).put(List.of(1L, 2L, 3L), 0);
+        cluster.mark(1, Liveness.UP, true, false);
+
+        for (long unready = 2; unready <= 3; unready++) {
+            assertThat(new LeaderBalancer(cluster.layout()).evacuate(Set.of(unready)))
+                    .extracting(LeaderBalancer.Handover::toServer)
+                    .containsExactly(5 - unready);
+        }
+    }
+
+    @Test
     void aRepairChoosesASlowServerOnlyIfThereIsNoOther() {
         cluster.addServers(5);
         for (int tablet = 0; tablet < 20; tablet++) {
