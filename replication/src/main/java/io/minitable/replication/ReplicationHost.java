@@ -119,8 +119,8 @@ public interface ReplicationHost<R> {
     /** Whether a sync has lately taken so long that an election here would take seconds, and might well fail. */
     boolean hasSlowDisk();
 
-    /** Whether its peers take this node for late, and so hand it no leaders. */
-    boolean isLate();
+    /** Whether its peers have lately taken this node for late, so that it should be given no leaders yet. */
+    boolean isOnProbation();
 
     /** The listener runs whenever a {@link Closing#time} may have risen. It must be quick. */
     void onClosing(Runnable listener);

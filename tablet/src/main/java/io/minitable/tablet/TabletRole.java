@@ -1,5 +1,6 @@
 package io.minitable.tablet;
 
+import io.minitable.tablet.server.Takeovers;
 import java.util.stream.Stream;
 import io.minitable.tablet.state.CommitPart;
 import com.google.common.collect.Comparators;
@@ -170,7 +171,8 @@ public final class TabletRole implements Role {
         Reporter reporter = new Reporter(environment, cluster, replicas, host, loads, () -> vitals(forwarder));
         reporter.start();
         stopReporting = reporter::stop;
-        new LeaderChecks(environment, cluster, replicas).start();
+        var takeovers = new Takeovers(environment.loop(), replicas, ticker);
+        new LeaderChecks(environment, cluster, replicas, takeovers::forwardSoon).start();
         new CommitRecovery(environment, cluster, replicas).start();
         new FenceLifter(environment, cluster, replicas).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
@@ -209,7 +211,6 @@ public final class TabletRole implements Role {
                 .setDiskId(keeper.diskId())
                 .setCapacityBytes(keeper.capacityBytes())
                 .setDiskFull(isDiskFull())
-                .setLate(host.isLate() && Gate.LATE_LEADERS.isOpenAt(cluster.version()))
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor()))
                 .setCommitLatencyMicros(delays.meanCommitMicros())
                 .setLoopDelayMicros(delays.worstTimerMicros());

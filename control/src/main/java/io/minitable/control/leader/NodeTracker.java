@@ -416,7 +416,7 @@ final class NodeTracker {
                 NodeRegistry.localityOf(record),
                 liveness(id),
                 record.getDraining(),
-                slowServers.isSlow(id) || report.getLate(),
+                slowServers.isSlow(id),
                 room(id),
                 new Server.Disk(report.getDiskId(), report.getCapacityBytes()));
     }

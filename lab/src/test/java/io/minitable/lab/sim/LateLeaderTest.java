@@ -32,6 +32,7 @@ class LateLeaderTest {
     @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
     enum Ailment {
         STUTTERS((_, node) -> node.process().stutter(Duration.ofMillis(75), Duration.ofNanos(50_000))),
+        STUTTERS_BRIEFLY((_, node) -> node.process().stutter(Duration.ofMillis(40), Duration.ofNanos(50_000))),
         SYNCS_SLOWLY((_, node) -> node.slowSyncs(Duration.ofMillis(190))),
         SENDS_SLOWLY((network, node) -> network.delayFrom(node.name(), 1, Duration.ofMillis(75)));
 
@@ -88,7 +89,9 @@ class LateLeaderTest {
     void whereAllAreStarvedOneAfterTheOtherNobodyIsElected() {
         long elections = scene.count(ELECTIONS);
         for (int round = 0; round < 4; round++) {
-            servers.forEach(server -> starveFor(server, Duration.ofSeconds(2)));
+            for (int i = 0; i < servers.size(); i++) {
+                starve(servers.get((round + i) % servers.size()), Duration.ofMillis(133L * i));
+            }
             scene.runSeconds(8);
         }
 
@@ -97,14 +100,51 @@ class LateLeaderTest {
                 .isEqualTo(elections);
     }
 
-    /** It begins within 400 ms, and stops the server for times with a long tail, as a crowded scheduler does. */
-    private void starveFor(SimulatedNode server, Duration time) {
+    @Test
+    void whereAllAreStarvedTogetherNobodyIsElected() {
+        long elections = scene.count(ELECTIONS);
+        for (int round = 0; round < 2; round++) {
+            servers.forEach(server -> starve(server, Duration.ofMillis(scene.world.random().nextInt(30))));
+            scene.runSeconds(8);
+        }
+
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
+    /** Until two seconds from now it stops the server for times with a long tail, as a crowded scheduler does. */
+    private void starve(SimulatedNode server, Duration from) {
         RandomGenerator random = scene.world.random();
-        for (long nanos = random.nextLong(400_000_000); nanos < time.toNanos(); nanos += 5_000_000) {
+        for (long nanos = from.toNanos(); nanos < Duration.ofSeconds(2).toNanos(); nanos += 5_000_000) {
             scene.world.schedule(nanos, server.process()::pause);
             nanos += (long) (random.nextExponential() * 60_000_000);
             scene.world.schedule(nanos, server.process()::resume);
         }
+    }
+
+    @Test
+    void twoServersThatWereLateInTurnDoNotDeposeEachOther() {
+        for (SimulatedNode first : servers.subList(0, 3)) {
+            Ailment.SENDS_SLOWLY.strike.accept(scene.network, first);
+            scene.runUntil(() -> leaders(first) == 0);
+            scene.network.heal();
+            scene.world.runFor(Duration.ofMillis(500));
+        }
+        long elections = scene.count(ELECTIONS);
+
+        scene.runSeconds(3);
+
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
+    @Test
+    void twoLateServersOfOneGroupDoNotDeposeEachOther() {
+        servers.subList(0, 2).forEach(server -> Ailment.SENDS_SLOWLY.strike.accept(scene.network, server));
+        scene.runSeconds(1);
+        long elections = scene.count(ELECTIONS);
+
+        scene.world.runFor(Duration.ofMillis(1_500));
+
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
     }
 
     @Test

@@ -133,7 +133,7 @@ public final class Contacts {
         return suspects(peerId) && mostAgree(members, session -> session.suspectIds.contains(peerId));
     }
 
-    /** Has the beats say that a peer is late, or no longer. Being heard does not change that. */
+    /** Has the beats say that a peer is late, or no longer. */
     public void setLate(long peerId, boolean isLate) {
         if (isLate) {
             changed |= lateIds.add(peerId);
@@ -146,19 +146,16 @@ public final class Contacts {
         return !lateIds.isEmpty() && lateIds.contains(peerId);
     }
 
-    public int lateCount() {
-        return lateIds.size();
-    }
-
-    /** As {@link #isSuspectedByMost}, for a peer that is late. */
+    /** As {@link #isSuspectedByMost}, for a peer that is late. A voter that is late itself has no say. It would be no better a leader, and the two would depose each other without end. */
     boolean isLateByMost(long peerId, GroupMembers members) {
-        return isLate(peerId) && mostAgree(members, session -> session.lateIds.contains(peerId));
+        return isLate(peerId)
+                && mostAgree(members, session -> session.lateIds.contains(peerId) && !isLate(session.node().getId()));
     }
 
-    /** Whether at least two peers take this node for late. */
-    public boolean isSelfLate() {
+    /** Whether at least two peers take a node for late, which may be this one. */
+    public boolean isLateByTwo(long nodeId) {
         return sessions.values().stream()
-                        .filter(session -> isLive(session) && session.lateIds.contains(selfId))
+                        .filter(session -> isLive(session) && session.lateIds.contains(nodeId))
                         .count()
                 >= 2;
     }

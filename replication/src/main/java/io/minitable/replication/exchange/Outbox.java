@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the messages of all groups into one batch for each peer and each turn of the loop. */
 public final class Outbox {
     private static final int MAX_BATCH_BYTES = 2 << 20;
-    private static final int FOLLOWED_DELAY_MILLIS = 40;
+
+    /** A beat that tells of such a delay is soon followed by another. */
+    public static final int FOLLOWED_DELAY_MILLIS = 40;
     private static final Duration FOLLOW_UP = Duration.ofMillis(15);
 
     private final Environment environment;

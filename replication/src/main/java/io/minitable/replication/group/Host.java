@@ -79,6 +79,7 @@ public final class Host<R> implements ReplicationHost<R> {
     private final Sources sources;
     private final Inbox inbox;
     private final StallWatch stalls;
+    private final Probation probation;
     private final Ticks ticks;
 
     private final Trimmer<R> trimmer;
@@ -128,6 +129,7 @@ public final class Host<R> implements ReplicationHost<R> {
             peers.members().forEach(surroundings.outbox()::greet);
             ticks.hurryIfChanged();
         });
+        this.probation = new Probation(environment.loop().nanoTime());
         this.inbox = new Inbox(surroundings, peers, this);
         recovery.shared().onSynced(() -> {
             surroundings.outbox().delays().note(recovery.shared().lastSyncNanos());
@@ -373,8 +375,8 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
-    public boolean isLate() {
-        return surroundings.contacts().isSelfLate();
+    public boolean isOnProbation() {
+        return probation.lasts(surroundings.environment().loop().nanoTime());
     }
 
     @Override
@@ -549,6 +551,9 @@ public final class Host<R> implements ReplicationHost<R> {
         try {
             stalls.hear(batch);
             inbox.receive(batch);
+            if (batch.getBeat().getLateIdsCount() > 0 && surroundings.contacts().isLateByTwo(surroundings.selfId())) {
+                probation.noteLate(surroundings.environment().loop().nanoTime());
+            }
             ticks.hurryIfChanged();
             closingListener.run();
         } catch (RuntimeException | AssertionError broken) {

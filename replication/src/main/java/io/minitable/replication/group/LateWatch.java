@@ -1,5 +1,8 @@
 package io.minitable.replication.group;
 
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import io.minitable.replication.exchange.Outbox;
 import com.google.common.primitives.Longs;
 import io.minitable.core.RecentPeak;
 import io.minitable.protocol.GroupBatch;
@@ -28,27 +31,29 @@ import org.slf4j.LoggerFactory;
  * <p>A peer's <em>delay</em> is what its beat says of its {@link OwnDelays}, plus the time by which the beat took longer than the quickest
  * of late. So it covers a starved processor, a slow disk and a lossy link alike, and neither clocks that differ nor distance count.
  *
- * <p>A delay counts if it is above the <em>limit</em>. That is one tick, plus three times the amount by which the median node's recent peak
- * is above a tick, or twice this node's own. With peaks of 100 ms it is 200 ms. So where all are slow, or this node is, nobody is late.
- * Fewer than half of the nodes are, since the rest must carry their leaders.
+ * <p>A peer is late once its {@link LateShare} is above both of these:
+ *
+ * <ul>
+ *   <li>A half, plus twice the <em>usual</em> share, which is this node's own or the median node's, whichever is higher. An election takes
+ *       about ten steps of the two followers, so it pays only while those are quick.
+ *   <li>A quarter, plus the median node's peak of the last seconds. Where such stalls are common, the next leader would have one too.
+ * </ul>
+ *
+ * <p>A group needs the verdicts of both followers, and lost packets hold up each connection at other moments. So the first bar is a quarter
+ * lower, and the second is gone, for a peer that this node or two others take for late already. A verdict falls a second after the peer
+ * was last above it, or as soon as nobody could be.
  */
 final class LateWatch {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LateWatch.class);
-    private static final Duration PEAK_PERIOD = Duration.ofMillis(2_500);
     private static final Duration QUICKEST_PERIOD = Duration.ofSeconds(10);
-    private static final Duration LATEST_PERIOD = Duration.ofMillis(150);
+    private static final Duration GAP_PERIOD = Duration.ofMillis(150);
 
     /** A peer that is silent for longer is not late but gone. */
     private static final int GONE_TICKS = 8;
 
     private static final int LARGE_BYTES = 128 << 10;
-    private static final int TIMES_THE_MEDIAN = 3;
-    private static final int TIMES_ITS_OWN = 2;
-
-    /** A late peer has to stay under half the limit for so long. It doubles when the peer soon fails again, as under load it may. */
-    private static final long FIRST_PROBATION_NANOS = Duration.ofSeconds(5).toNanos();
-
-    private static final long LONGEST_PROBATION_NANOS = Duration.ofSeconds(80).toNanos();
+    private static final double LATE_SHARE = 0.5;
+    private static final int TIMES_THE_USUAL = 2;
+    private static final long VERDICT_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Contacts contacts;
     private final OwnDelays own;
@@ -58,14 +63,8 @@ final class LateWatch {
     private final long greetingNanos;
     private final Runnable checkSoon;
     private final Runnable onLate;
-    private final RecentPeak ownPeak = new RecentPeak(PEAK_PERIOD);
-    private final RecentPeak ownLatest = new RecentPeak(LATEST_PERIOD);
+    private final LateShare ownShare;
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
-    private long limitNanos;
-
-    /** Then no verdict stands, since each would only bring more elections that take seconds. */
-    private boolean areMostSlow;
-
     private long checkedNanos;
 
     /** One run of a peer's process. */
@@ -77,33 +76,26 @@ final class LateWatch {
         final int firstOffsetMicros;
 
         final RecentPeak quickest = new RecentPeak(QUICKEST_PERIOD);
-        final RecentPeak peak = new RecentPeak(PEAK_PERIOD);
-        final RecentPeak latest = new RecentPeak(LATEST_PERIOD);
-        final RecentPeak gaps = new RecentPeak(LATEST_PERIOD);
-        long usualGapNanos;
+        final RecentPeak gaps = new RecentPeak(GAP_PERIOD);
+        final LateShare share;
         long heardNanos;
+
+        /** The silence after its last beat that is no sign of a delay. */
+        long usualGapNanos;
 
         /** Beats until then have waited for a large batch, as any leader's would. */
         long loadedUntilNanos;
 
-        /** The delay that its last beat told of. */
-        long admittedNanos;
+        /** When it was last above the bar. */
+        long lateNanos;
 
-        /** It was found late by its silence, and its next beat will show whether it was. */
-        boolean isUnconfirmed;
-
-        List<Long> lateIds = List.of();
-        LateTime lateTime;
-        long probationNanos;
-        long probationEndNanos;
-
-        Peer(NodeRef node, long run, int offsetMicros, long nowNanos) {
+        Peer(NodeRef node, long run, int offsetMicros, long tickNanos, long nowNanos) {
             this.node = node;
             this.heardNanos = nowNanos;
             this.loadedUntilNanos = nowNanos;
             this.run = run;
             this.firstOffsetMicros = offsetMicros;
-            this.lateTime = new LateTime(nowNanos);
+            this.share = new LateShare(tickNanos, nowNanos);
         }
     }
 
@@ -117,8 +109,8 @@ final class LateWatch {
         this.tickNanos = tick.toNanos();
         this.isMember = isMember;
         this.onLate = onLate;
-        this.limitNanos = tickNanos;
         this.checkedNanos = loop.nanoTime();
+        this.ownShare = new LateShare(tickNanos, checkedNanos);
     }
 
     void hear(GroupBatch batch) {
@@ -131,7 +123,7 @@ final class LateWatch {
         int offsetMicros = (int) TimeUnit.NANOSECONDS.toMicros(nowNanos) - beat.getSentMicros();
         Peer peer = peers.get(peerId);
         if (peer == null || peer.run != batch.getStamp().getRun()) {
-            peer = new Peer(batch.getSender(), batch.getStamp().getRun(), offsetMicros, nowNanos);
+            peer = new Peer(batch.getSender(), batch.getStamp().getRun(), offsetMicros, tickNanos, nowNanos);
             peers.put(peerId, peer);
             contacts.setLate(peerId, false);
         }
@@ -142,38 +134,16 @@ final class LateWatch {
         }
         long delayNanos = (nowNanos - peer.loadedUntilNanos < 0 ? 0 : queuedNanos)
                 + TimeUnit.MILLISECONDS.toNanos(beat.getDelayMillis());
-        var _ = peer.peak.note(delayNanos, nowNanos);
-        peer.usualGapNanos = Math.min(greetingNanos, peer.gaps.note(nowNanos - peer.heardNanos, nowNanos));
+        long gapNanos = Math.min(greetingNanos, peer.gaps.note(nowNanos - peer.heardNanos, nowNanos));
+        boolean isFollowedUp = beat.getDelayMillis() >= Outbox.FOLLOWED_DELAY_MILLIS;
+        peer.usualGapNanos = isFollowedUp ? 0 : gapNanos;
         peer.heardNanos = nowNanos;
-        peer.admittedNanos = TimeUnit.MILLISECONDS.toNanos(beat.getDelayMillis());
-        judge(peer, delayNanos);
-        if (peer.admittedNanos > limitNanos && !contacts.isLate(peerId)) {
+        // One delay that is over when it is first seen is not worth an election, however long it was.
+        peer.share.add(delayNanos, tickNanos, nowNanos);
+        judge(peer);
+        if (isFollowedUp && !contacts.isLate(peerId)) {
             checkSoon.run();
         }
-        peer.lateIds = beat.getLateIdsList();
-        peer.lateIds.forEach(this::concurIfLate);
-    }
-
-    /**
-     * A group needs the verdicts of both its followers, and one of them may be more patient just now, after a hiccup of its own. So once two
-     * others have found a peer late, a delay of one tick is enough.
-     */
-    private void concurIfLate(long peerId) {
-        Peer peer = peers.get(peerId);
-        if (peer == null || contacts.isLate(peerId) || !hasRoom()) {
-            return;
-        }
-        long delayNanos = peer.latest.note(0, loop.nanoTime());
-        long verdicts = peers.values().stream()
-                .filter(other -> other.lateIds.contains(peerId) && contacts.isHeard(other.node.getId()))
-                .count();
-        if (delayNanos > tickNanos && verdicts >= 2 && areMostOnTime()) {
-            markLate(peer, delayNanos);
-        }
-    }
-
-    private boolean hasRoom() {
-        return contacts.lateCount() < peers.size() / 2;
     }
 
     /** Notes that a peer lives, and that its beats wait behind a large batch. */
@@ -184,109 +154,86 @@ final class LateWatch {
         }
     }
 
-    /**
-     * A starved peer may run too seldom to tell of its delay, so silence counts too: what is beyond the usual gap between its beats, or all
-     * of it after a beat that admitted a delay, since such a one is followed at once. Gives the time until it should be called again.
-     */
+    /** A starved peer may run too seldom to tell of its delay, so unusual silence counts too. Gives the time until it should be called again. */
     long judgeSilences() {
         long untilNextNanos = greetingNanos;
         for (Peer peer : peers.values()) {
             long silenceNanos = loop.nanoTime() - peer.heardNanos;
             if (silenceNanos < GONE_TICKS * tickNanos && !contacts.isLate(peer.node.getId())) {
-                long delayNanos = silenceNanos + (peer.admittedNanos > limitNanos ? limitNanos : -peer.usualGapNanos);
-                var _ = peer.latest.note(delayNanos, loop.nanoTime());
-                long leftNanos = (long) (LateTime.UNBROKEN_LIMITS * (double) limitNanos) - delayNanos;
-                untilNextNanos = Math.min(untilNextNanos, leftNanos);
-                if (leftNanos <= 0 && standsOut(delayNanos)) {
-                    markLate(peer, delayNanos);
-                }
+                judge(peer);
+                untilNextNanos = Math.min(untilNextNanos, Math.max(0, peer.usualGapNanos - silenceNanos) + tickNanos / 5);
             }
         }
         return untilNextNanos;
     }
 
-    private void judge(Peer peer, long delayNanos) {
+    /** With the silence since its last beat. */
+    private double shareOf(Peer peer) {
         long nowNanos = loop.nanoTime();
-        var _ = peer.latest.note(delayNanos, nowNanos);
-        if (peer.isUnconfirmed && delayNanos <= tickNanos / 2) {
-            // It had nothing to say, as a member that has yet to hear that it is one.
-            contacts.setLate(peer.node.getId(), false);
-            peer.probationNanos = 0;
-        } else if (contacts.isLate(peer.node.getId())) {
-            if (peer.lateTime.add(delayNanos, limitNanos / 2, nowNanos)) {
-                peer.probationEndNanos = nowNanos + peer.probationNanos;
-            }
-        } else if (peer.lateTime.add(delayNanos, limitNanos, nowNanos) && standsOut(delayNanos)) {
-            markLate(peer, delayNanos);
+        long silenceNanos = nowNanos - peer.heardNanos;
+        return silenceNanos >= GONE_TICKS * tickNanos
+                ? 0
+                : peer.share.with(silenceNanos - peer.usualGapNanos, Long.MAX_VALUE, nowNanos);
+    }
+
+    private double ownShare() {
+        long nowNanos = loop.nanoTime();
+        ownShare.add(own.longestSince(checkedNanos), Long.MAX_VALUE, nowNanos);
+        checkedNanos = nowNanos;
+        return ownShare.at(nowNanos);
+    }
+
+    /** How late a node that is nothing special is just now, from 0 to 1. */
+    double usualShare() {
+        double ofThisNode = ownShare();
+        return Math.max(ofThisNode, median(ofThisNode, this::shareOf));
+    }
+
+    private double usualPeak() {
+        long nowNanos = loop.nanoTime();
+        return median(ownShare.peak(nowNanos), peer -> peer.share.peak(nowNanos));
+    }
+
+    private double median(double ofThisNode, ToDoubleFunction<Peer> ofPeer) {
+        double[] sorted = DoubleStream.concat(
+                        DoubleStream.of(ofThisNode), peers.values().stream().mapToDouble(ofPeer))
+                .sorted()
+                .toArray();
+        return sorted[(sorted.length - 1) / 2];
+    }
+
+    private void judge(Peer peer) {
+        long peerId = peer.node.getId();
+        boolean wasLate = contacts.isLate(peerId);
+        double share = shareOf(peer);
+        if (!wasLate && share <= LATE_SHARE / 2) {
+            return;
         }
-        peer.isUnconfirmed = false;
-    }
-
-    private boolean standsOut(long delayNanos) {
-        updateLimit();
-        return delayNanos > limitNanos && areMostOnTime() && hasRoom();
-    }
-
-    /** When all become slow at once, the limit lags behind, and an election would take seconds. */
-    private boolean areMostOnTime() {
-        long nowNanos = loop.nanoTime();
-        long ownNanos = ownLatest.note(0, nowNanos);
-        return !areMostSlow
-                && Math.max(ownNanos, median(ownNanos, peer -> peer.latest.note(0, nowNanos))) <= tickNanos / 2;
-    }
-
-    private void markLate(Peer peer, long delayNanos) {
-        NodeRef node = peer.node;
-        long nowNanos = loop.nanoTime();
-        boolean failsAgain = peer.probationNanos != 0 && nowNanos - peer.probationEndNanos < LONGEST_PROBATION_NANOS;
-        peer.probationNanos =
-                failsAgain ? Math.min(LONGEST_PROBATION_NANOS, 2 * peer.probationNanos) : FIRST_PROBATION_NANOS;
-        peer.probationEndNanos = nowNanos + peer.probationNanos;
-        LOGGER.info(
-                "{} is {} ms late, and should not lead until it keeps up",
-                node.getName(),
-                TimeUnit.NANOSECONDS.toMillis(delayNanos));
-        peer.isUnconfirmed = nowNanos - peer.heardNanos > tickNanos / 2;
-        contacts.setLate(node.getId(), true);
-        onLate.run();
+        double lowerBar = LATE_SHARE / 2 + TIMES_THE_USUAL * usualShare();
+        boolean isAbove = wasLate || contacts.isLateByTwo(peerId)
+                ? share > lowerBar
+                : share > LATE_SHARE / 2 + Math.max(lowerBar, usualPeak());
+        peer.lateNanos = isAbove ? loop.nanoTime() : peer.lateNanos;
+        boolean isLate = isAbove || (wasLate && lowerBar < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
+        if (isLate != wasLate) {
+            contacts.setLate(peerId, isLate);
+            if (isLate) {
+                onLate.run();
+            }
+        }
     }
 
     /** To be called at each tick. */
     void tick() {
-        if (peers.isEmpty()) {
-            return;
-        }
-        updateLimit();
-        peers.entrySet().removeIf(entry -> {
-            Peer peer = entry.getValue();
-            boolean hasLeft = !isMember.test(entry.getKey());
-            if (contacts.isLate(entry.getKey())
-                    && (hasLeft || areMostSlow || loop.nanoTime() - peer.probationEndNanos > 0)) {
-                contacts.setLate(entry.getKey(), false);
-                peer.lateTime = new LateTime(loop.nanoTime());
+        var _ = ownShare();
+        peers.values().removeIf(peer -> {
+            boolean hasLeft = !isMember.test(peer.node.getId());
+            if (hasLeft) {
+                contacts.setLate(peer.node.getId(), false);
+            } else {
+                judge(peer);
             }
             return hasLeft;
         });
-    }
-
-    private void updateLimit() {
-        long nowNanos = loop.nanoTime();
-        long delayNanos = own.longestSince(checkedNanos);
-        checkedNanos = nowNanos;
-        var _ = ownLatest.note(delayNanos, nowNanos);
-        long ownNanos = ownPeak.note(delayNanos, nowNanos);
-        long medianNanos = median(ownNanos, peer -> peer.peak.note(0, nowNanos));
-        areMostSlow = medianNanos > 2 * tickNanos;
-        limitNanos = tickNanos
-                + Longs.max(0, TIMES_THE_MEDIAN * (medianNanos - tickNanos), TIMES_ITS_OWN * (ownNanos - tickNanos));
-    }
-
-    /** Over this node and its peers. */
-    private long median(long ownNanos, ToLongFunction<Peer> nanos) {
-        long[] sorted = LongStream.concat(
-                        LongStream.of(ownNanos), peers.values().stream().mapToLong(nanos))
-                .sorted()
-                .toArray();
-        return sorted[(sorted.length - 1) / 2];
     }
 }

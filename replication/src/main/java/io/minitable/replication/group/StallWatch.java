@@ -31,6 +31,7 @@ final class StallWatch {
     private static final int STARTING_SECONDS = 5;
 
     private static final int LEAST_PATIENCE_TICKS = 2;
+    private static final int STRETCH_IF_ALL_ARE_LATE = 4;
 
     /** A silence this long was worth an election, so it is no reason to be more patient, unless it soon follows another. */
     private static final int STALL_TICKS = 8;
@@ -200,7 +201,9 @@ final class StallWatch {
         }
         long[] sorted = longestSilenceNanos.clone();
         Arrays.sort(sorted);
-        return Math.max(LEAST_PATIENCE_TICKS * tickNanos, 2 * sorted[REMEMBERED_SECONDS - 1 - UNUSUAL_SECONDS]);
+        // Those silences are of whole seconds, and so show too late that all have just become slow.
+        long leastNanos = (long) (LEAST_PATIENCE_TICKS * (double) tickNanos * (1 + STRETCH_IF_ALL_ARE_LATE * lateness.usualShare()));
+        return Math.max(leastNanos, 2 * sorted[REMEMBERED_SECONDS - 1 - UNUSUAL_SECONDS]);
     }
 
     private void countSeconds() {

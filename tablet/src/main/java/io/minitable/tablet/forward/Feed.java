@@ -1,6 +1,7 @@
 package io.minitable.tablet.forward;
 
 import io.minitable.core.CellSet;
+import io.minitable.core.Micros;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
     /** Stands for no frontier. It is before all history, so only a snapshot helps. */
     static final long NOTHING = Long.MIN_VALUE;
+
+    private static final long FIRST_SEGMENT_MICROS = Micros.PER_SECOND / 2;
 
     private final Id id;
     private final HashBand hashes;
@@ -101,8 +104,14 @@ final class Feed {
         return tablet.range().intersection(firstKeys).map(keys -> new Source(tablet, keys, storedFrom, recentFrom));
     }
 
-    /** The lowest frontier that memory reaches back to. With none, an empty segment at the tablet's end asks for them. */
+    /**
+     * The lowest frontier that memory reaches back to. With none, an empty segment at the tablet's end asks for them. But a feed's first
+     * segment begins a little earlier, where the last leader has most likely left off, which saves a new leader that round trip.
+     */
     long liveFrom(Source source) {
+        if (sentBranch == null && frontiers.size() == 0) {
+            return Math.max(source.recentFrom, source.tablet.last() - FIRST_SEGMENT_MICROS);
+        }
         return lowestFrontier(source.keys, source.recentFrom, source.tablet.last())
                 .orElse(source.tablet.last());
     }

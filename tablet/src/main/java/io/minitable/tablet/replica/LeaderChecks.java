@@ -36,6 +36,7 @@ public final class LeaderChecks {
     private final Loop loop;
     private final ControllerChannel controllers;
     private final Replicas replicas;
+    private final Runnable onConfirmed;
     private final SequencedSet<Replica> due = new LinkedHashSet<>();
     private long turns;
     private boolean busy;
@@ -49,7 +50,8 @@ public final class LeaderChecks {
 
     private record Question(Replica replica, TabletDescriptor tablet, long term, int jumps) {}
 
-    public LeaderChecks(Environment environment, Cluster cluster, Replicas replicas) {
+    public LeaderChecks(Environment environment, Cluster cluster, Replicas replicas, Runnable onConfirmed) {
+        this.onConfirmed = onConfirmed;
         this.loop = environment.loop();
         this.controllers = new ControllerChannel(environment, cluster);
         this.replicas = replicas;
@@ -114,7 +116,11 @@ public final class LeaderChecks {
         }
         due.remove(replica);
         boolean wasSuperseded = replica.isSuperseded();
+        boolean wasConfirmed = replica.isConfirmed();
         replica.take(new Verdict(question.term, question.jumps, superseded));
+        if (replica.isConfirmed() && !wasConfirmed) {
+            onConfirmed.run();
+        }
         if (replica.isSuperseded() != wasSuperseded) {
             if (superseded) {
                 LOG.warn(

@@ -249,7 +249,7 @@ public final class AdminService {
 
     private CompletableFuture<InspectReplicaResponse> inspect(InspectReplicaRequest request) {
         InspectReplicaResponse.Builder response =
-                InspectReplicaResponse.newBuilder().setWarmingUp(!warmUp.isOver() || host.hasSlowDisk());
+                InspectReplicaResponse.newBuilder().setWarmingUp(!warmUp.isOver() || host.hasSlowDisk() || host.isOnProbation());
         host.group(request.getTabletId())
                 .map(ReplicatedGroup::status)
                 .ifPresent(status -> response.setTerm(status.term())

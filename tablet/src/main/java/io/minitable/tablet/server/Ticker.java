@@ -98,7 +98,7 @@ public final class Ticker {
         this.timer = new TickTimer(
                 loop, cluster.clock(), TickRates.of(settings.tick(), settings.shortestTick()), this::tick);
         this.usualMicros = timer.rates().usualMicros();
-        // A new leader needs a tick for its first entry and another to forward, and the watermark waits for both.
+        // The watermark waits for the ticks that a change of leaders has held up.
         replicas.onChange(timer::hurry);
     }
 
@@ -321,6 +321,11 @@ public final class Ticker {
         if (announcement == null) {
             announcement = loop.schedule(GRACE, this::announce);
         }
+    }
+
+    /** Tells the listeners of quick ticks that some tablet has more for them. */
+    void announceAgain() {
+        quickListeners.forEach(Runnable::run);
     }
 
     private void announce() {
