@@ -41,6 +41,7 @@ specification that it was built to. None of them is in this repository.
 - [Zones](zones.md)
 - [One stalled server](stalled-servers.md)
 - [One late server](late-servers.md)
+- [Elections that do not pay](elections-that-do-not-pay.md)
 
 **Writes and storage**
 
@@ -118,6 +119,7 @@ specification that it was built to. None of them is in this repository.
 - [Intervals that hold on skewed data](intervals.md)
 - [Outliers that no sample has](source-tails.md)
 - [Tails that outlive leaders](tails-on-every-replica.md)
+- [Tails through relays](tails-through-relays.md)
 - [Bounds of ratios and other expressions](expression-bounds.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
 - [One account of a node's memory](memory-account.md)

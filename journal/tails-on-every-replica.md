@@ -37,7 +37,7 @@ None of this ran on more than four tablet servers. Two faults were found by arit
 **A round still asks every leader.** A gateway with 14 panels a second, all sums under `auto`, may make 14,000 calls a second for each column that they share no round of, and each server then gets 500. One machine of the
 test cluster carried 25,000 round trips a second at a p99 of 8 ms. So it should work, at about 30 ms of CPU a panel, and the slowest of 1,000 replies is in the answer's age. A paused server holds a round for a second.
 
-The cure is a tree. Each of about 32 relays would ask 32 servers, and share its round among all gateways. A panel then makes 32 calls, and a server gets about 20 a second however many gateways there are. It was not built.
+The cure is a tree. Each of about 32 relays would ask 32 servers, and share its round among all gateways. A panel then makes 32 calls, and a server gets about 20 a second however many gateways there are. It has [since been built](tails-through-relays.md).
 
 **The first question about a table is refused until its scan ends,** about a minute at 67 million rows a server, and so is the first after the whole cluster has restarted. Scanning when a sample is created would cure the first, but would
 charge every write to a table whose bounds nobody wants.

@@ -19,6 +19,11 @@ final class OpenCall<R extends MessageLite> {
     /** A call is given at least so many times the delay that all servers have in common. */
     private static final int COMMON_DELAYS = 8;
 
+    /** And so many times its server's slowest recent write, up to a limit. */
+    private static final int SLOWEST_WRITES = 2;
+
+    private static final long LONGEST_OVERLOAD_NANOS = Duration.ofSeconds(8).toNanos();
+
     private final Loop loop;
     private final Congestion congestion;
     private final Servers.Server server;
@@ -64,8 +69,11 @@ final class OpenCall<R extends MessageLite> {
                 outcome);
     }
 
+    /** An overloaded server is silent towards a client whose few requests all wait. If it has stopped, its {@link Vigil} finds that out. */
     private long patienceNanos() {
-        return congestion.patienceNanos(usualPatienceNanos, COMMON_DELAYS);
+        return Math.max(
+                congestion.patienceNanos(usualPatienceNanos, COMMON_DELAYS),
+                Math.min(SLOWEST_WRITES * server.slowestWriteNanos(), LONGEST_OVERLOAD_NANOS));
     }
 
     boolean isAnswered() {

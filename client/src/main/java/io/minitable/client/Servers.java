@@ -1,5 +1,7 @@
 package io.minitable.client;
 
+import io.minitable.core.RecentPeak;
+import io.minitable.protocol.WriteRequest;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.NodeRef;
@@ -28,6 +30,7 @@ final class Servers {
 
     private static final long QUICK_NANOS = Duration.ofMillis(50).toNanos();
     private static final long LATELY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final Duration SLOW_WRITE_PERIOD = Duration.ofSeconds(5);
 
     final Congestion congestion;
     final YoungCalls youngCalls;
@@ -61,6 +64,8 @@ final class Servers {
         /** The same for its writes. */
         private long wroteUpToNanos;
 
+        private final RecentPeak slowestWrite = new RecentPeak(SLOW_WRITE_PERIOD);
+
         private Server(String address) {
             this.address = address;
             lastSentNanos = loop().nanoTime();
@@ -88,6 +93,9 @@ final class Servers {
                         lastQuickNanos = lastHeardNanos;
                         anyQuickNanos = lastHeardNanos;
                     }
+                    if (request instanceof WriteRequest) {
+                        var _ = slowestWrite.note(lastHeardNanos - sentNanos, lastHeardNanos);
+                    }
                     if (beginsMessage) {
                         congestion.noteAnsweredMessage();
                     }
@@ -98,6 +106,11 @@ final class Servers {
                 }
             });
             return answer;
+        }
+
+        /** The longest that it has taken to answer a write, in the last seconds. */
+        long slowestWriteNanos() {
+            return slowestWrite.note(0, loop().nanoTime());
         }
 
         /** Whether it has answered a call that was sent at or after this time. */

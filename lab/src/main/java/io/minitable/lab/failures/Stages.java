@@ -39,6 +39,7 @@ final class Stages {
                     .orElse(Double.NaN);
             line.append(" %s %.1f".formatted(stage, seconds * 1_000));
         }
+        line.append("; usual late share %.2f".formatted(metric(cluster.nodes(), "minitable_replication_usual_late_share ").average().orElse(Double.NaN)));
         System.out.printf("%s; new leaders: %.0f%n", line, events(cluster.nodes(), "elected") - electionsBefore);
     }
 
@@ -51,7 +52,7 @@ final class Stages {
     private static DoubleStream metric(List<LocalNode> nodes, String... parts) {
         return nodes.stream()
                 .flatMap(node -> node.fetch("/metrics").orElse("").lines())
-                .filter(line -> Arrays.stream(parts).allMatch(line::contains))
+                .filter(line -> !line.startsWith("#") && Arrays.stream(parts).allMatch(line::contains))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))));
     }
 

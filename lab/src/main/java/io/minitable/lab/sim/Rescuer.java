@@ -197,7 +197,9 @@ final class Rescuer {
             }
         }
         forces.forEach(world::await);
-        if (forces.isEmpty() && !tablets.isEmpty()) {
+        if (tablets.isEmpty()) {
+            var _ = recover(keptData());
+        } else if (forces.isEmpty()) {
             releaseHeldParts();
         }
     }

@@ -135,11 +135,7 @@ public final class Contacts {
 
     /** Has the beats say that a peer is late, or no longer. */
     public void setLate(long peerId, boolean isLate) {
-        if (isLate) {
-            changed |= lateIds.add(peerId);
-        } else {
-            lateIds.remove(peerId);
-        }
+        changed |= isLate ? lateIds.add(peerId) : lateIds.remove(peerId);
     }
 
     public boolean isLate(long peerId) {

@@ -37,14 +37,15 @@ public final class Leader implements Role {
     private @Nullable Quorum quorum;
     private long transferTick;
     private boolean takeOverDue;
+
+    /** The handover may still be given up, since it is only an offer and the successor has not been told. */
+    private boolean isOffer;
+
     private boolean asking;
     private boolean askingAll;
 
-    /** The commit index is noted at most every {@link #KEEPING_UP_TICKS}. These are the last two notes, so the earlier is at least that old. */
-    private long earlierCommitIndex;
-
-    private long notedCommitIndex;
-    private long notedTick;
+    private final EarlierIndex committed = new EarlierIndex(KEEPING_UP_TICKS);
+    private final EarlierIndex appended = new EarlierIndex(TRANSFER_TICKS / 4);
 
     Leader(Contacts contacts, RaftLog log) {
         this.contacts = contacts;
@@ -134,6 +135,18 @@ public final class Leader implements Role {
             successor = follower;
             transferTick = ticker.now();
             takeOverDue = true;
+            isOffer = false;
+        }
+    }
+
+    /**
+     * As {@link #transferTo}, for a leader that could go on. The group takes no entries until the successor has them all, so one is refused
+     * that lacks what was appended a quarter of that time ago. The offer is given up if its disk turns out to be slow.
+     */
+    public void offerTo(NodeRef target, long maxLag) {
+        if (successor() == null && keepsUp(target) && hasSynced(target, appended.earlier())) {
+            transferTo(target, maxLag);
+            isOffer = true;
         }
     }
 
@@ -145,7 +158,7 @@ public final class Leader implements Role {
 
     /** Whether a member has synced what was committed a few ticks ago. The quickest follower always has, however far away it is. */
     public boolean keepsUp(NodeRef member) {
-        return hasSynced(member, earlierCommitIndex);
+        return hasSynced(member, committed.earlier());
     }
 
     /** Whether a member has synced the log up to an index. */
@@ -225,11 +238,8 @@ public final class Leader implements Role {
     void commit() {
         long index = majority(log.syncedIndex(), follower -> follower.matchedIndex);
         if (index >= firstIndex) {
-            if (ticker.since(notedTick) >= KEEPING_UP_TICKS) {
-                earlierCommitIndex = notedCommitIndex;
-                notedCommitIndex = index;
-                notedTick = ticker.now();
-            }
+            committed.note(index, ticker.now());
+            appended.note(log.lastIndex(), ticker.now());
             log.commit(index);
         }
     }
@@ -291,9 +301,13 @@ public final class Leader implements Role {
         }
         asking = false;
         askingAll = false;
+        if (isOffer && successor != null && contacts.isSlow(successor.node.getId())) {
+            successor = null;
+        }
         if (takeOverDue && successor != null && successor() != null && successor.matchedIndex == log.lastIndex()) {
             output.send(successor.node, new Message.TakeOver(log.term(), log.lastIndex()));
             takeOverDue = false;
+            isOffer = false;
         }
     }
 
@@ -366,7 +380,7 @@ public final class Leader implements Role {
                         1,
                         other -> !other.equals(absent)
                                         && isAcknowledging(other)
-                                        && other.matchedIndex >= earlierCommitIndex
+                                        && other.matchedIndex >= committed.earlier()
                                         && !contacts.suspects(other.node.getId())
                                 ? 1
                                 : 0);

@@ -211,6 +211,10 @@ public final class Raft {
     }
 
     private void receive(NodeRef sender, Message.Ballot ballot) {
+        if (hasLateLeader() && !isOusting(leaderId())) {
+            // Two followers that tried at different moments would each refuse the other, time after time.
+            beginOusting();
+        }
         boolean granted;
         if (ballot.sticky() && hasLeader()) {
             granted = false;
@@ -341,11 +345,15 @@ public final class Raft {
         if (nodeId == leaderId()
                 && hasLateLeader()
                 && (oustedTerm != log.term() || ticker.since(oustingTick) >= BETWEEN_OUSTINGS_TICKS)) {
-            oustedId = nodeId;
-            oustedTerm = log.term();
-            oustingTick = ticker.now();
+            beginOusting();
         }
         return nodeId == oustedId && oustedTerm == log.term() && ticker.since(oustingTick) < OUSTING_TICKS;
+    }
+
+    private void beginOusting() {
+        oustedId = leaderId();
+        oustedTerm = log.term();
+        oustingTick = ticker.now();
     }
 
     private boolean hasLeader() {

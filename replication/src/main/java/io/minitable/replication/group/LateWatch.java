@@ -34,14 +34,14 @@ import org.slf4j.LoggerFactory;
  * <p>A peer is late once its {@link LateShare} is above both of these:
  *
  * <ul>
- *   <li>A half, plus twice the <em>usual</em> share, which is this node's own or the median node's, whichever is higher. An election takes
+ *   <li>A half, plus the <em>usual</em> share, which is this node's own or the median node's, whichever is higher. An election takes
  *       about ten steps of the two followers, so it pays only while those are quick.
  *   <li>A quarter, plus the median node's peak of the last seconds. Where such stalls are common, the next leader would have one too.
  * </ul>
  *
  * <p>A group needs the verdicts of both followers, and lost packets hold up each connection at other moments. So the first bar is a quarter
  * lower, and the second is gone, for a peer that this node or two others take for late already. A verdict falls a second after the peer
- * was last above it, or as soon as nobody could be.
+ * was last above it, or as soon as the usual share is a half.
  */
 final class LateWatch {
     private static final Duration QUICKEST_PERIOD = Duration.ofSeconds(10);
@@ -52,7 +52,6 @@ final class LateWatch {
 
     private static final int LARGE_BYTES = 128 << 10;
     private static final double LATE_SHARE = 0.5;
-    private static final int TIMES_THE_USUAL = 2;
     private static final long VERDICT_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Contacts contacts;
@@ -66,6 +65,7 @@ final class LateWatch {
     private final LateShare ownShare;
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
     private long checkedNanos;
+    private volatile double lastUsualShare;
 
     /** One run of a peer's process. */
     private static final class Peer {
@@ -189,6 +189,11 @@ final class LateWatch {
         return Math.max(ofThisNode, median(ofThisNode, this::shareOf));
     }
 
+    /** As of the last tick. Any thread may ask. */
+    double lastUsualShare() {
+        return lastUsualShare;
+    }
+
     private double usualPeak() {
         long nowNanos = loop.nanoTime();
         return median(ownShare.peak(nowNanos), peer -> peer.share.peak(nowNanos));
@@ -209,12 +214,12 @@ final class LateWatch {
         if (!wasLate && share <= LATE_SHARE / 2) {
             return;
         }
-        double lowerBar = LATE_SHARE / 2 + TIMES_THE_USUAL * usualShare();
+        double lowerBar = LATE_SHARE / 2 + usualShare();
         boolean isAbove = wasLate || contacts.isLateByTwo(peerId)
                 ? share > lowerBar
                 : share > LATE_SHARE / 2 + Math.max(lowerBar, usualPeak());
         peer.lateNanos = isAbove ? loop.nanoTime() : peer.lateNanos;
-        boolean isLate = isAbove || (wasLate && lowerBar < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
+        boolean isLate = isAbove || (wasLate && lowerBar + LATE_SHARE / 2 < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
         if (isLate != wasLate) {
             contacts.setLate(peerId, isLate);
             if (isLate) {
@@ -225,7 +230,7 @@ final class LateWatch {
 
     /** To be called at each tick. */
     void tick() {
-        var _ = ownShare();
+        lastUsualShare = usualShare();
         peers.values().removeIf(peer -> {
             boolean hasLeft = !isMember.test(peer.node.getId());
             if (hasLeft) {

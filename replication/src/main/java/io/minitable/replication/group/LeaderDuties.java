@@ -96,16 +96,21 @@ final class LeaderDuties<R> {
         return barrier;
     }
 
-    /** For a leader that could go on. The group takes no entries until its successor has caught up, so one that is behind or late is refused. */
+    /** For a leader that could go on. A successor that is behind or late is refused. */
     void offerTo(NodeRef target) {
-        if (leader.keepsUp(target) && !surroundings.contacts().isLate(target.getId())) {
-            transferTo(target);
+        if (!surroundings.contacts().isLate(target.getId())) {
+            leader.offerTo(target, maxLag());
+            sendSoon.run();
         }
     }
 
     private void transferTo(NodeRef target) {
-        leader.transferTo(target, 2L * surroundings.maxPending());
+        leader.transferTo(target, maxLag());
         sendSoon.run();
+    }
+
+    private long maxLag() {
+        return 2L * surroundings.maxPending();
     }
 
     /** Whether it needs ticks, even if Raft does not. */

@@ -1,5 +1,6 @@
 package io.minitable.replication.group;
 
+import io.micrometer.core.instrument.Gauge;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.exchange.Surroundings;
@@ -31,7 +32,7 @@ final class StallWatch {
     private static final int STARTING_SECONDS = 5;
 
     private static final int LEAST_PATIENCE_TICKS = 2;
-    private static final int STRETCH_IF_ALL_ARE_LATE = 4;
+    private static final int STRETCH_IF_ALL_ARE_LATE = 5;
 
     /** A silence this long was worth an election, so it is no reason to be more patient, unless it soon follows another. */
     private static final int STALL_TICKS = 8;
@@ -80,6 +81,9 @@ final class StallWatch {
     }
 
     void start() {
+        Gauge.builder("minitable.replication.usual.late.share", lateness::lastUsualShare)
+                .description("How late this node or its median peer is, from 0 to 1. From a half on, no leader is replaced for being late")
+                .register(surroundings.environment().meters());
         watching = true;
         unsteadyUntilNanos = loop.nanoTime();
         stallsRecurUntilNanos = loop.nanoTime();
@@ -202,7 +206,7 @@ final class StallWatch {
         long[] sorted = longestSilenceNanos.clone();
         Arrays.sort(sorted);
         // Those silences are of whole seconds, and so show too late that all have just become slow.
-        long leastNanos = (long) (LEAST_PATIENCE_TICKS * (double) tickNanos * (1 + STRETCH_IF_ALL_ARE_LATE * lateness.usualShare()));
+        long leastNanos = (long) (LEAST_PATIENCE_TICKS * (double) tickNanos * Math.max(1, STRETCH_IF_ALL_ARE_LATE * lateness.usualShare()));
         return Math.max(leastNanos, 2 * sorted[REMEMBERED_SECONDS - 1 - UNUSUAL_SECONDS]);
     }
 
