@@ -62,7 +62,6 @@ class OverloadedTabletTest {
             world.runFor(Duration.ofMillis(3));
         }
 
-        System.out.println("BURST " + sent + " " + acknowledged); //DBG
         assertThat(acknowledged.get()).as("of the 1,500 that the links carry in 12 s").isGreaterThan(1_350);
         assertThat(sent.get()).isLessThan(acknowledged.get() * 3 / 2);
     }
