@@ -1,11 +1,11 @@
 package io.minitable.client;
 
-import io.minitable.core.RecentPeak;
-import io.minitable.protocol.WriteRequest;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
+import io.minitable.core.RecentPeak;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;

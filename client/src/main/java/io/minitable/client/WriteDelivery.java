@@ -210,46 +210,44 @@ final class WriteDelivery {
         Servers.Server server = servers.at(node.getAddress());
         attempt.setTicket(server.ticket);
         WriteRequest sent = attempt.build();
-        part.attempts
-                .ask(route, TabletMethods.WRITE, sent, Attempts.PATIENCE)
-                .whenComplete((response, callFailure) -> {
-                    if (callFailure == null) {
-                        server.ticket = response.getTicket();
-                    }
-                    Throwable failure = routes.outcome(route, callFailure);
-                    if (failure != null) {
-                        MinitableException error = MinitableException.from(failure);
-                        routes.missed(route, node, Redirect.getDefaultInstance(), error);
-                        if (error.is(SqlState.OVERLOADED)) {
-                            window.noteRefused(sent.getSerializedSize());
-                        }
-                        retry(
-                                new Part(
-                                        part.writes,
-                                        part.clientId,
-                                        part.firstSent,
-                                        part.inDoubt || leavesDoubt(error),
-                                        part.attempts),
-                                error);
-                    } else if (response.getTicketExpired()) {
-                        route(part);
-                    } else if (response.hasRedirect()) {
-                        MinitableException error = Attempts.redirected(response.getRedirect());
-                        routes.missed(route, node, response.getRedirect(), error);
-                        retry(part, error);
-                    } else if (response.hasTooOldAt()) {
-                        restamp(part, response.getTooOldAt());
-                    } else if (response.getLateAt() != 0) {
-                        lateAtMicros = response.getLateAt();
-                        retry(part, SqlState.UNAVAILABLE.error("the write reached it after its deadline"));
-                    } else if (response.getSequenceTaken()) {
-                        changeId(part);
-                    } else if (response.getTooEarly()) {
-                        awaitTurn(part);
-                    } else {
-                        succeed(part, response);
-                    }
-                });
+        part.attempts.ask(route, TabletMethods.WRITE, sent, Attempts.PATIENCE).whenComplete((response, callFailure) -> {
+            if (callFailure == null) {
+                server.ticket = response.getTicket();
+            }
+            Throwable failure = routes.outcome(route, callFailure);
+            if (failure != null) {
+                MinitableException error = MinitableException.from(failure);
+                routes.missed(route, node, Redirect.getDefaultInstance(), error);
+                if (error.is(SqlState.OVERLOADED)) {
+                    window.noteRefused(sent.getSerializedSize());
+                }
+                retry(
+                        new Part(
+                                part.writes,
+                                part.clientId,
+                                part.firstSent,
+                                part.inDoubt || leavesDoubt(error),
+                                part.attempts),
+                        error);
+            } else if (response.getTicketExpired()) {
+                route(part);
+            } else if (response.hasRedirect()) {
+                MinitableException error = Attempts.redirected(response.getRedirect());
+                routes.missed(route, node, response.getRedirect(), error);
+                retry(part, error);
+            } else if (response.hasTooOldAt()) {
+                restamp(part, response.getTooOldAt());
+            } else if (response.getLateAt() != 0) {
+                lateAtMicros = response.getLateAt();
+                retry(part, SqlState.UNAVAILABLE.error("the write reached it after its deadline"));
+            } else if (response.getSequenceTaken()) {
+                changeId(part);
+            } else if (response.getTooEarly()) {
+                awaitTurn(part);
+            } else {
+                succeed(part, response);
+            }
+        });
     }
 
     static boolean leavesDoubt(MinitableException error) {

@@ -34,7 +34,8 @@ public final class ReadTurns {
         this.loop = environment.loop();
         this.rpc = environment.rpc();
         this.intervalNanos = intervalNanos;
-        this.leastRequestsATurn = leastRequestsATurn * environment.settings().count("rpc.turn_threshold_percent", 100) / 100.0;
+        this.leastRequestsATurn =
+                leastRequestsATurn * environment.settings().count("rpc.turn_threshold_percent", 100) / 100.0;
         this.pace = pace;
         this.judgedNanos = loop.nanoTime();
     }

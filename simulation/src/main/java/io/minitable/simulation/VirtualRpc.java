@@ -1,7 +1,5 @@
 package io.minitable.simulation;
 
-import java.util.ArrayList;
-import io.minitable.rpc.Urgency;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -13,8 +11,10 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
+import io.minitable.rpc.Urgency;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,7 +141,10 @@ final class VirtualRpc implements Rpc {
         network.carry(new Packet(self(), address, method, request, false), () -> {
             VirtualProcess peer = network.processAt(address);
             if (peer != null) {
-                peer.run(() -> peer.virtualRpc().read(method.urgency().apply(request), () -> peer.virtualRpc().handle(method, request, outcome)));
+                peer.run(() -> peer.virtualRpc()
+                        .read(
+                                method.urgency().apply(request),
+                                () -> peer.virtualRpc().handle(method, request, outcome)));
             }
         });
     }

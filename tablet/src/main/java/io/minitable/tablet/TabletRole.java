@@ -1,11 +1,7 @@
 package io.minitable.tablet;
 
-import io.minitable.tablet.server.Takeovers;
-import java.util.stream.Stream;
-import io.minitable.tablet.state.CommitPart;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
-import io.minitable.core.Gate;
 import io.minitable.core.Locality;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.protocol.NodeRef;
@@ -44,9 +40,11 @@ import io.minitable.tablet.server.PartGauges;
 import io.minitable.tablet.server.PinService;
 import io.minitable.tablet.server.ReadService;
 import io.minitable.tablet.server.Reporter;
+import io.minitable.tablet.server.Takeovers;
 import io.minitable.tablet.server.Ticker;
 import io.minitable.tablet.server.WarmUp;
 import io.minitable.tablet.server.WriteService;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Store;
@@ -62,6 +60,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A tablet server, put together. */
 public final class TabletRole implements Role {

@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.minitable.control.placement.Imbalances;
 import io.minitable.control.placement.Layout;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -124,10 +124,11 @@ final class PlacementDriver {
 
         CompletableFuture<Void> finish() {
             long nowNanos = term.nowNanos();
-            return planner.call(() -> plan(picture.layout(), picture.unreadyIds, nowNanos)).thenAccept(plan -> {
-                repairs = plan.moves().stream().anyMatch(move -> move.reason() == Move.Reason.REPAIR);
-                carryOut(plan, picture.placed);
-            });
+            return planner.call(() -> plan(picture.layout(), picture.unreadyIds, nowNanos))
+                    .thenAccept(plan -> {
+                        repairs = plan.moves().stream().anyMatch(move -> move.reason() == Move.Reason.REPAIR);
+                        carryOut(plan, picture.placed);
+                    });
         }
 
         /** Whether it set off a repair, after which more are likely to be waiting for their turn. */
@@ -168,7 +169,8 @@ final class PlacementDriver {
         var leaders = new LeaderBalancer(layout);
         List<LeaderBalancer.Handover> handovers = new ArrayList<>(leaders.evacuate(unreadyIds));
         if (nowNanos - balanceLeadersAtNanos >= 0) {
-            balanceLeadersAtNanos = nowNanos + LeaderBalancer.pauseFor(layout.serverCount()).toNanos();
+            balanceLeadersAtNanos =
+                    nowNanos + LeaderBalancer.pauseFor(layout.serverCount()).toNanos();
             handovers.addAll(leaders.balance());
         }
         return new Plan(moves, handovers);

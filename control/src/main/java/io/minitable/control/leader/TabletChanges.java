@@ -1,7 +1,5 @@
 package io.minitable.control.leader;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.control.placement.Move;
@@ -19,9 +17,11 @@ import io.minitable.replication.consensus.Members;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;

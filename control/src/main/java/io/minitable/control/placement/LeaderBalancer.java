@@ -1,14 +1,14 @@
 package io.minitable.control.placement;
 
-import java.util.Set;
-import java.time.Duration;
-import java.util.function.BiPredicate;
 import io.minitable.control.placement.Layout.Holder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Evens out leadership, and takes it away from slow, full and draining servers. A leader does the

@@ -39,7 +39,10 @@ final class Stages {
                     .orElse(Double.NaN);
             line.append(" %s %.1f".formatted(stage, seconds * 1_000));
         }
-        line.append("; usual late share %.2f".formatted(metric(cluster.nodes(), "minitable_replication_usual_late_share ").average().orElse(Double.NaN)));
+        line.append("; usual late share %.2f"
+                .formatted(metric(cluster.nodes(), "minitable_replication_usual_late_share ")
+                        .average()
+                        .orElse(Double.NaN)));
         System.out.printf("%s; new leaders: %.0f%n", line, events(cluster.nodes(), "elected") - electionsBefore);
     }
 

@@ -1,7 +1,5 @@
 package io.minitable.lab.sim;
 
-import java.util.stream.Collectors;
-import io.minitable.tablet.state.CommitPart;
 import io.minitable.control.state.ControlState;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
@@ -17,6 +15,7 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.World;
+import io.minitable.tablet.state.CommitPart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The operator during one disaster, who uses only the documented remedies and notes all that the cluster reports. */
 final class Rescuer {

@@ -104,7 +104,8 @@ class LateLeaderTest {
     void whereAllAreStarvedTogetherNobodyIsElected() {
         long elections = scene.count(ELECTIONS);
         for (int round = 0; round < 2; round++) {
-            servers.forEach(server -> starve(server, Duration.ofMillis(scene.world.random().nextInt(30))));
+            servers.forEach(server ->
+                    starve(server, Duration.ofMillis(scene.world.random().nextInt(30))));
             scene.runSeconds(8);
         }
 

@@ -2,22 +2,22 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.rpc.cluster.Catalog;
-import java.util.stream.IntStream;
-import io.minitable.core.Settings;
-import java.util.concurrent.atomic.AtomicLong;
-import io.minitable.protocol.WriteRequest;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Settings;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +62,9 @@ class OverloadedTabletTest {
             world.runFor(Duration.ofMillis(3));
         }
 
-        assertThat(acknowledged.get()).as("of the 1,500 that the links carry in 12 s").isGreaterThan(1_350);
+        assertThat(acknowledged.get())
+                .as("of the 1,500 that the links carry in 12 s")
+                .isGreaterThan(1_350);
         assertThat(sent.get()).isLessThan(acknowledged.get() * 3 / 2);
     }
 

@@ -145,7 +145,10 @@ public final class Contacts {
     /** As {@link #isSuspectedByMost}, for a peer that is late. A voter that is late itself has no say. It would be no better a leader, and the two would depose each other without end. */
     boolean isLateByMost(long peerId, GroupMembers members) {
         return isLate(peerId)
-                && mostAgree(members, session -> session.lateIds.contains(peerId) && !isLate(session.node().getId()));
+                && mostAgree(
+                        members,
+                        session -> session.lateIds.contains(peerId)
+                                && !isLate(session.node().getId()));
     }
 
     /** Whether at least two peers take a node for late, which may be this one. */

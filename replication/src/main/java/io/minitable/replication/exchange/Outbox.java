@@ -30,6 +30,7 @@ public final class Outbox {
 
     /** A beat that tells of such a delay is soon followed by another. */
     public static final int FOLLOWED_DELAY_MILLIS = 40;
+
     private static final Duration FOLLOW_UP = Duration.ofMillis(15);
 
     private final Environment environment;

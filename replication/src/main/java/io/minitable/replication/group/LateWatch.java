@@ -1,27 +1,21 @@
 package io.minitable.replication.group;
 
-import java.util.function.ToDoubleFunction;
-import java.util.stream.DoubleStream;
-import io.minitable.replication.exchange.Outbox;
-import com.google.common.primitives.Longs;
 import io.minitable.core.RecentPeak;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupBeat;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.consensus.Contacts;
+import io.minitable.replication.exchange.Outbox;
 import io.minitable.replication.exchange.OwnDelays;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /**
  * Notices a peer that is heard, but is far later with its work than the others, and has the beats say so. A group elects another leader
@@ -161,7 +155,8 @@ final class LateWatch {
             long silenceNanos = loop.nanoTime() - peer.heardNanos;
             if (silenceNanos < GONE_TICKS * tickNanos && !contacts.isLate(peer.node.getId())) {
                 judge(peer);
-                untilNextNanos = Math.min(untilNextNanos, Math.max(0, peer.usualGapNanos - silenceNanos) + tickNanos / 5);
+                untilNextNanos =
+                        Math.min(untilNextNanos, Math.max(0, peer.usualGapNanos - silenceNanos) + tickNanos / 5);
             }
         }
         return untilNextNanos;
@@ -215,11 +210,12 @@ final class LateWatch {
             return;
         }
         double lowerBar = LATE_SHARE / 2 + usualShare();
-        boolean isAbove = wasLate || contacts.isLateByTwo(peerId)
+        boolean isAbove = (wasLate || contacts.isLateByTwo(peerId))
                 ? share > lowerBar
                 : share > LATE_SHARE / 2 + Math.max(lowerBar, usualPeak());
         peer.lateNanos = isAbove ? loop.nanoTime() : peer.lateNanos;
-        boolean isLate = isAbove || (wasLate && lowerBar + LATE_SHARE / 2 < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
+        boolean isLate = isAbove
+                || (wasLate && lowerBar + LATE_SHARE / 2 < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
         if (isLate != wasLate) {
             contacts.setLate(peerId, isLate);
             if (isLate) {

@@ -1,8 +1,8 @@
 package io.minitable.replication.group;
 
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.time.Duration;
 
 /**
  * The time for which a node that its peers have found late should be given no leaders. It looks well as soon as it has none, so a node
@@ -24,7 +24,9 @@ final class Probation {
     void noteLate(long nowNanos) {
         if (!lasts(nowNanos)) {
             lengthNanos = nowNanos - endNanos < LONGEST_NANOS ? Math.min(LONGEST_NANOS, 2 * lengthNanos) : FIRST_NANOS;
-            LOGGER.warn("This server is far later than its peers, and gets no leaders until it has kept up for {} s", Duration.ofNanos(lengthNanos).toSeconds());
+            LOGGER.warn(
+                    "This server is far later than its peers, and gets no leaders until it has kept up for {} s",
+                    Duration.ofNanos(lengthNanos).toSeconds());
         }
         endNanos = nowNanos + lengthNanos;
     }

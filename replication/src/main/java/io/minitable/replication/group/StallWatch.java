@@ -82,7 +82,8 @@ final class StallWatch {
 
     void start() {
         Gauge.builder("minitable.replication.usual.late.share", lateness::lastUsualShare)
-                .description("How late this node or its median peer is, from 0 to 1. From a half on, no leader is replaced for being late")
+                .description(
+                        "How late this node or its median peer is, from 0 to 1. From a half on, no leader is replaced for being late")
                 .register(surroundings.environment().meters());
         watching = true;
         unsteadyUntilNanos = loop.nanoTime();
@@ -206,7 +207,9 @@ final class StallWatch {
         long[] sorted = longestSilenceNanos.clone();
         Arrays.sort(sorted);
         // Those silences are of whole seconds, and so show too late that all have just become slow.
-        long leastNanos = (long) (LEAST_PATIENCE_TICKS * (double) tickNanos * Math.max(1, STRETCH_IF_ALL_ARE_LATE * lateness.usualShare()));
+        long leastNanos = (long) (LEAST_PATIENCE_TICKS
+                * (double) tickNanos
+                * Math.max(1, STRETCH_IF_ALL_ARE_LATE * lateness.usualShare()));
         return Math.max(leastNanos, 2 * sorted[REMEMBERED_SECONDS - 1 - UNUSUAL_SECONDS]);
     }
 

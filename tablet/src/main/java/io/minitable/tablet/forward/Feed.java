@@ -1,11 +1,11 @@
 package io.minitable.tablet.forward;
 
 import io.minitable.core.CellSet;
-import io.minitable.core.Micros;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
+import io.minitable.core.Micros;
 import io.minitable.protocol.Branch;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.Gap;
