@@ -53,7 +53,8 @@ class Run:
 
     def write(self) -> None:
         with self.connect() as sql:
-            while not self.over.wait(0.02):
+            sql.execute("SET minitable.atomic = off")
+            while not self.over.wait(0.01):
                 urls = [url_of(random.randrange(self.options.rows)) for _ in range(ROWS_AN_UPDATE)]
                 start = time.monotonic()
                 sql.execute("UPDATE pages SET fetches = fetches + 1 WHERE url = ANY(%s)", [urls])
