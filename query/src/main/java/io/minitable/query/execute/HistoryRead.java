@@ -73,18 +73,24 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
             QueryContext context,
             Supplier<Catalog> catalog,
             BiFunction<BoundQuery, QueryContext, Answer> runner) {
-        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            HistoryRead read = of(query, context, catalog.get());
+        long expected = context.fixedWatermark().orElse(Long.MAX_VALUE);
+for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+HistoryRead read = of(query, context, catalog.get(), expected);
             Answer answer = read.apply(runner);
             if (answer.watermark().stream().allMatch(watermark -> read.holdsAt(watermark, catalog.get()))) {
                 return answer;
             }
-            answer.close();
+            expected = answer.watermark().orElseThrow();
+answer.close();
         }
         throw SqlState.OVERLOADED.error("a history kept changing while it was read", "Try again.");
     }
 
     static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog) {
+return of(query, context, catalog, context.fixedWatermark().orElse(Long.MAX_VALUE));
+}
+
+private static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog, long watermark) {
         if (!Trees.contains(query.relation(), HistoryRead::isOfHistory)) {
             return new HistoryRead(query, context, Map.of());
         }
@@ -93,9 +99,9 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
         for (Scan scan : Trees.scans(query.relation())) {
             if (scan.isOfHistory()) {
                 KeptTimes times = timesOf(scan, catalog);
-                spans.put(idOf(scan), times.at(context.fixedWatermark().orElse(Long.MAX_VALUE)));
-                if (context.fixedWatermark().isEmpty()
-                        && times.changedAt() > settings.minWatermark().orElse(0)) {
+                spans.put(idOf(scan), times.at(watermark));
+                // One who accepts stale answers gets the times of a watermark that is stuck, in a second attempt.
+if (watermark == Long.MAX_VALUE && !settings.markStale() && times.changedAt() > settings.minWatermark().orElse(0)) {
                     settings = settings.withMinWatermark(times.changedAt());
                 }
                 settings = scan.samplePercent() == null ? settings.atMost(times.rate()) : settings;
