@@ -159,7 +159,7 @@ public final class TableSchema {
 
     /** Whether its key is {@link Column#ROW_ID}, and not one that its user chose. */
     public boolean hasHiddenKey() {
-        return columns.get(keyColumns.getFirst()).hidden();
+        return columns.get(keyColumns.getLast()).hidden();
     }
 
     /** The columns as its users see them. It reads and writes the same bytes, but its positions are not the servers'. */

@@ -13,6 +13,7 @@ import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -174,6 +175,7 @@ class TableHistoryTest {
                 "COPY docs_history FROM STDIN",
                 "TRUNCATE docs_history",
                 "BEGIN; TRUNCATE docs_history",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM docs_history",
                 "ALTER TABLE docs_history DROP COLUMN lang CASCADE",
                 "ALTER TABLE docs_history SET (ttl_column = 'as_of', ttl = '1 second')",
                 "CALL minitable.create_sample('docs_history', '100%')",
@@ -255,6 +257,26 @@ class TableHistoryTest {
     private static void awaitRows(String history, List<List<String>> rows) {
         assertThat(await().atMost(PATIENCE).ignoreExceptions().until(() -> rowsOf(history), _ -> true))
                 .isEqualTo(rows);
+    }
+
+    @Test
+    void aBlockGoesOnSeeingTheTimesOfItsFirstRead() throws SQLException {
+        cluster.execute("CREATE TABLE keyless AS SELECT generate_series(1, 1000) AS n", keep("keyless"));
+        String trend = "SELECT count(*) FROM keyless_history GROUP BY as_of";
+        List<List<String>> first = query("minitable@50pct", trend);
+        try (Connection block = cluster.connect();
+                Statement statement = block.createStatement()) {
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(TestCluster.query(block, trend)).isEqualTo(first);
+            keepAnother("keyless");
+            assertThat(TestCluster.query(block, trend)).isEqualTo(first);
+            statement.execute("COMMIT");
+            assertThat(TestCluster.query(block, trend)).hasSize(2).containsOnly(first.getFirst());
+            assertThat(TestCluster.query(block, "EXPLAIN ANALYZE " + trend)).isNotEmpty();
+            try (ResultSet keys = block.getMetaData().getPrimaryKeys(null, "public", "keyless_history")) {
+                assertThat(keys.next()).isFalse();
+            }
+        }
     }
 
     @Test

@@ -31,7 +31,11 @@ final class Analysis implements Trace {
                 .transaction()
                 .read(() -> context.services()
                         .queries()
-                        .open(query, context.queryContext().tracedBy(trace)))) {
+                        .open(
+                                query,
+                                context.queryContext()
+                                        .with(context.readsFor(query))
+                                        .tracedBy(trace)))) {
             while (result.next() != null) {
                 context.cancellation().check();
                 rows++;

@@ -55,7 +55,7 @@ final class BlockDefinitions {
         }
         Table.Stored earlier = read.getOrDefault(table.id(), table);
         requireSame(table.name(), keeps(earlier.schema().columns(), table));
-        return new Table.Stored(table.name(), table.id(), earlier.schema());
+        return new Table.Stored(table.name(), table.id(), earlier.schema(), table.by(), table.isHistory());
     }
 
     /** Whether none of the columns has been dropped or renamed. Either changes the name at its position. */

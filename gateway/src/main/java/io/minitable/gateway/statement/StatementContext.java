@@ -261,7 +261,11 @@ public final class StatementContext {
     /** The client's way to a table's rows, with the columns that the statement was bound to. The client's timestamps only rise, and so do those of each session. */
     public io.minitable.client.Table source(Table.Stored table) {
         io.minitable.client.Table shared = services.client()
-                .table(new Catalog.Table(definitionOf(table.id(), table.name()).descriptor(), table.schema()));
+                .table(new Catalog.Table(
+                        definitionOf(table.id(), table.name())
+                                .requireNoHistory()
+                                .descriptor(),
+                        table.schema()));
         return session.transaction().sentWrites().own(shared).interruptedBy(cancellation::check);
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Micros;
@@ -74,34 +75,47 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
             Supplier<Catalog> catalog,
             BiFunction<BoundQuery, QueryContext, Answer> runner) {
         long expected = context.fixedWatermark().orElse(Long.MAX_VALUE);
-for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-HistoryRead read = of(query, context, catalog.get(), expected);
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            HistoryRead read = of(query, context, catalog.get(), expected);
             Answer answer = read.apply(runner);
             if (answer.watermark().stream().allMatch(watermark -> read.holdsAt(watermark, catalog.get()))) {
                 return answer;
             }
             expected = answer.watermark().orElseThrow();
-answer.close();
+            answer.close();
         }
         throw SqlState.OVERLOADED.error("a history kept changing while it was read", "Try again.");
     }
 
     static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog) {
-return of(query, context, catalog, context.fixedWatermark().orElse(Long.MAX_VALUE));
-}
+        return of(query, context, catalog, context.fixedWatermark().orElse(Long.MAX_VALUE));
+    }
 
-private static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog, long watermark) {
-        if (!Trees.contains(query.relation(), HistoryRead::isOfHistory)) {
+    private static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog, long watermark) {
+        List<Scan> scans = Trees.scans(query.relation());
+        for (Table.Stored table : Origins.storedTables(scans)) {
+            // Such a scan would read the tablets, with the parts of times that they hold, as all the rows.
+            checkState(
+                    table.isHistory()
+                            || catalog.table(table.id())
+                                    .filter(Catalog.Table::isHistory)
+                                    .isEmpty(),
+                    "history %s was bound as a plain table",
+                    table.name());
+        }
+        if (scans.stream().noneMatch(Scan::isOfHistory)) {
             return new HistoryRead(query, context, Map.of());
         }
         Map<Long, KeptTimes.Span> spans = new HashMap<>();
         ReadSettings settings = context.settings();
-        for (Scan scan : Trees.scans(query.relation())) {
+        for (Scan scan : scans) {
             if (scan.isOfHistory()) {
                 KeptTimes times = timesOf(scan, catalog);
                 spans.put(idOf(scan), times.at(watermark));
                 // One who accepts stale answers gets the times of a watermark that is stuck, in a second attempt.
-if (watermark == Long.MAX_VALUE && !settings.markStale() && times.changedAt() > settings.minWatermark().orElse(0)) {
+                if (watermark == Long.MAX_VALUE
+                        && !settings.markStale()
+                        && times.changedAt() > settings.minWatermark().orElse(0)) {
                     settings = settings.withMinWatermark(times.changedAt());
                 }
                 settings = scan.samplePercent() == null ? settings.atMost(times.rate()) : settings;
