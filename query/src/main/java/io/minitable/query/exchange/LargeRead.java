@@ -1,5 +1,7 @@
 package io.minitable.query.exchange;
 
+import io.minitable.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.MinitableException;
 import io.minitable.planner.Gathering;
@@ -91,27 +93,53 @@ record LargeRead(
     /** All the groups. Owners count the distinct values of those states that have many. */
     Feed fetch() {
         Gathering.Summarized wanted = summariesOf(read);
-        if (wanted == null) {
-            return rounds.fetch(read, sampleRows);
-        }
-        Map<Integer, DistinctTotals> exchanged = new HashMap<>();
-        for (DistinctState state : DistinctState.allOf(read, wanted)) {
-            unlessRuledOut(state.number(), () -> totalsOf(state))
-                    .ifPresent(totals -> exchanged.put(state.number(), totals));
-        }
-        var rest = new RestOfRead(read, wanted, exchanged);
-        return exchanged.isEmpty()
-                ? rounds.fetch(read, sampleRows)
-                : rest.completing(rounds.fetch(rest.read(), sampleRows));
+        return wanted == null ? rounds.fetch(read, sampleRows) : fetch(wanted, DistinctState.allOf(read, wanted));
     }
 
-    private Optional<DistinctTotals> totalsOf(DistinctState state) {
+    private Feed fetch(Gathering.Summarized wanted, List<DistinctState> states) {
+        List<CompletableFuture<Optional<Owners>>> measured = states.stream()
+                .map(state -> beside(() -> unlessRuledOut(state.number(), () -> ownersOf(state))))
+                .toList();
+        Map<Integer, CompletableFuture<Optional<DistinctTotals>>> asked = new HashMap<>();
+        for (int i = 0; i < states.size(); i++) {
+            DistinctState state = states.get(i);
+            Futures.await(measured.get(i))
+                    .ifPresent(owners -> asked.put(
+                            state.number(),
+                            beside(() -> unlessRuledOut(state.number(), () -> Optional.of(new DistinctTotals(state, owners))))));
+        }
+        return asked.isEmpty() ? rounds.fetch(read, sampleRows) : withTheRest(wanted, asked);
+    }
+
+    /** The gateway's own part takes the same round as the owners'. Where those fail, the next try leaves their state to the gateway. */
+    private Feed withTheRest(Gathering.Summarized wanted, Map<Integer, CompletableFuture<Optional<DistinctTotals>>> asked) {
+        var rest = new RestOfRead(read, wanted, asked.keySet());
+        Feed own = rounds.fetch(rest.read(), sampleRows);
+        Map<Integer, DistinctTotals> totals = new HashMap<>();
+        try {
+            asked.forEach((number, answer) -> Futures.await(answer).ifPresent(found -> totals.put(number, found)));
+        } catch (RuntimeException failure) {
+            own.close();
+            throw failure;
+        }
+        if (totals.size() == asked.size()) {
+            return rest.completing(own, totals);
+        }
+        own.close();
+        return fetch(wanted, DistinctState.allOf(read, wanted).stream().filter(state -> totals.containsKey(state.number())).toList());
+    }
+
+    /** The work holds nothing that must be closed, and ends with the query's cancellation or with the shards' answers. */
+    private static <T> CompletableFuture<T> beside(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+    }
+
+    private Optional<Owners> ownersOf(DistinctState state) {
         Layouts.Size size = layout.size(state.number(), () -> state.measure(rounds.shards()));
         Fragment.Top top = read.fragment().top();
         return top != null && size.groups() / GROUPS_FOR_A_USED_ONE > top.count()
                 ? Optional.empty()
-                : owners(state.read(), state.value(), size.values(), Math.min(shardCount(), MOST_BY_VALUE))
-                        .map(owners -> new DistinctTotals(state, owners));
+                : owners(state.read(), state.value(), size.values(), Math.min(shardCount(), MOST_BY_VALUE));
     }
 
     /** Their number is a power of two, so that gateways which have measured a little apart mostly agree. */

@@ -1,5 +1,6 @@
 package io.minitable.query.exchange;
 
+import java.util.Set;
 import com.google.common.collect.Maps;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Read;
@@ -22,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  * A read without the states that owners have merged. The gateway fetches it as any other, for all the groups, and puts the owners'
  * figures in their places.
  *
- * @param exchanged by the numbers of their states
+ * @param exchanged the numbers of those states
  */
-record RestOfRead(Read.Partial whole, Gathering.Summarized wanted, Map<Integer, DistinctTotals> exchanged) {
+record RestOfRead(Read.Partial whole, Gathering.Summarized wanted, Set<Integer> exchanged) {
     private static final PartialAggregate ROWS = new PartialAggregate(PartialAggregate.Function.COUNT, List.of(), null);
 
     Read.Partial read() {
         Fragment fragment = whole.fragment();
         List<Integer> staying = IntStream.range(0, wanted.stateCount())
-                .filter(state -> !exchanged.containsKey(state))
+                .filter(state -> !exchanged.contains(state))
                 .boxed()
                 .toList();
         List<PartialAggregate> aggregates =
@@ -54,12 +55,12 @@ record RestOfRead(Read.Partial whole, Gathering.Summarized wanted, Map<Integer, 
     }
 
     /** The rows of the whole read, given those of {@link #read}. It owns that feed. */
-    Feed completing(Feed rest) {
+    Feed completing(Feed rest, Map<Integer, DistinctTotals> byState) {
         return new Feed() {
             @Override
             public @Nullable Chunk next() {
                 Chunk chunk = rest.next();
-                return chunk == null ? null : new Chunk.Columnar(completed(pageOf(chunk)));
+                return chunk == null ? null : new Chunk.Columnar(completed(pageOf(chunk), byState));
             }
 
             @Override
@@ -79,12 +80,12 @@ record RestOfRead(Read.Partial whole, Gathering.Summarized wanted, Map<Integer, 
         return Page.of(types, chunk.rowCount(), chunk.iterator());
     }
 
-    private Page completed(Page rest) {
+    private Page completed(Page rest, Map<Integer, DistinctTotals> byState) {
         int plainCount = whole.fragment().outputs().size() + totalCount();
         List<Column> columns = new ArrayList<>(rest.columns().subList(0, plainCount));
         Iterator<Column> own = rest.columns().listIterator(plainCount);
         Map<Integer, Iterator<Column>> others = Map.copyOf(Maps.transformValues(
-                exchanged, totals -> totals.columnsFor(rest).iterator()));
+                byState, totals -> totals.columnsFor(rest).iterator()));
         for (Summary summary : wanted.summaries()) {
             Iterator<Column> source = others.getOrDefault(summary.state(), own);
             wanted.subsets().forEach(_ -> columns.add(source.next()));
