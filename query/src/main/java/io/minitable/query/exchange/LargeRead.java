@@ -1,13 +1,12 @@
 package io.minitable.query.exchange;
 
-import io.minitable.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.MinitableException;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Read;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Rounds;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -106,13 +106,15 @@ record LargeRead(
             Futures.await(measured.get(i))
                     .ifPresent(owners -> asked.put(
                             state.number(),
-                            beside(() -> unlessRuledOut(state.number(), () -> Optional.of(new DistinctTotals(state, owners))))));
+                            beside(() -> unlessRuledOut(
+                                    state.number(), () -> Optional.of(new DistinctTotals(state, owners))))));
         }
         return asked.isEmpty() ? rounds.fetch(read, sampleRows) : withTheRest(wanted, asked);
     }
 
     /** The gateway's own part takes the same round as the owners'. Where those fail, the next try leaves their state to the gateway. */
-    private Feed withTheRest(Gathering.Summarized wanted, Map<Integer, CompletableFuture<Optional<DistinctTotals>>> asked) {
+    private Feed withTheRest(
+            Gathering.Summarized wanted, Map<Integer, CompletableFuture<Optional<DistinctTotals>>> asked) {
         var rest = new RestOfRead(read, wanted, asked.keySet());
         Feed own = rounds.fetch(rest.read(), sampleRows);
         Map<Integer, DistinctTotals> totals = new HashMap<>();
@@ -126,7 +128,11 @@ record LargeRead(
             return rest.completing(own, totals);
         }
         own.close();
-        return fetch(wanted, DistinctState.allOf(read, wanted).stream().filter(state -> totals.containsKey(state.number())).toList());
+        return fetch(
+                wanted,
+                DistinctState.allOf(read, wanted).stream()
+                        .filter(state -> totals.containsKey(state.number()))
+                        .toList());
     }
 
     /** The work holds nothing that must be closed, and ends with the query's cancellation or with the shards' answers. */

@@ -1,6 +1,5 @@
 package io.minitable.query.exchange;
 
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Read;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +84,8 @@ record RestOfRead(Read.Partial whole, Gathering.Summarized wanted, Set<Integer> 
         int plainCount = whole.fragment().outputs().size() + totalCount();
         List<Column> columns = new ArrayList<>(rest.columns().subList(0, plainCount));
         Iterator<Column> own = rest.columns().listIterator(plainCount);
-        Map<Integer, Iterator<Column>> others = Map.copyOf(Maps.transformValues(
-                byState, totals -> totals.columnsFor(rest).iterator()));
+        Map<Integer, Iterator<Column>> others = Map.copyOf(
+                Maps.transformValues(byState, totals -> totals.columnsFor(rest).iterator()));
         for (Summary summary : wanted.summaries()) {
             Iterator<Column> source = others.getOrDefault(summary.state(), own);
             wanted.subsets().forEach(_ -> columns.add(source.next()));

@@ -32,6 +32,9 @@ final class BlockResult implements DerivedCache.Entry {
 
     private static final int BYTES_A_FAILURE = 4096;
 
+    private static final int COPIES_FOR_A_COMPUTED_ROW = 64;
+    private static final int CLEARED_ROWS_FOR_A_COPY = 16;
+
     record Key(long derivation, long source) {}
 
     private final Derivation derivation;
@@ -65,9 +68,27 @@ final class BlockResult implements DerivedCache.Entry {
         return Failures.at(found.column, found.failures, wanted);
     }
 
-    boolean has(long[] wanted) {
+    /**
+     * This result, or a short-lived one with only the wanted rows if adding the few that it lacks would not pay. That copies all its rows
+     * into a new column of the block's length, and a refresh wants a few rows of every block.
+     */
+    BlockResult orExcerpt(long[] wanted, IntFunction<byte[]> scratch) {
         Known found = known;
-        return found != null && !lacksAny(found, wanted);
+        if (found != null && !lacksAny(found, wanted)) {
+            return this;
+        }
+        int copies = rowCount / CLEARED_ROWS_FOR_A_COPY + (found == null ? 0 : Bitmaps.count(found.rows));
+        // Plain strings take the block's length to copy, however few they are.
+        Known copied = found == null || found.column instanceof PlainColumn ? null : found;
+        long[] lacking = copied == null ? wanted : Bitmaps.without(wanted, copied.rows);
+        if (copies <= COPIES_FOR_A_COMPUTED_ROW * Bitmaps.count(lacking) + 4 * Bitmaps.count(wanted)) {
+            return this;
+        }
+        var excerpt = new BlockResult(derivation, rowCount, maxDictionaryBytes, scratch);
+        if (copied != null) {
+            excerpt.known = new Known(Bitmaps.without(wanted, lacking), copied.column, copied.failures);
+        }
+        return excerpt;
     }
 
     private static boolean lacksAny(Known found, long[] wanted) {

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** All that a server has derived, up to a number of bytes. What is used least goes first. Any thread may use it. */
 final class DerivedCache {
@@ -37,11 +36,6 @@ final class DerivedCache {
     /** The entry of a key, which is made once if there is none. Each class of key has one class of entry. */
     <E extends Entry> E get(Object key, Class<E> kind, Supplier<E> maker) {
         return kind.cast(entries.get(key, _ -> maker.get()));
-    }
-
-    @Nullable
-    Entry peek(Object key) {
-        return entries.getIfPresent(key);
     }
 
     boolean has(Object key) {

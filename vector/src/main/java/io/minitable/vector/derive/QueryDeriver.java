@@ -33,12 +33,6 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     private static final int ENTRIES_A_WANTED_ROW = 4096;
 
-    /**
-     * Adding rows to a block's result copies all of it. So fewer than one in this many are computed and not kept, or a refresh, which
-     * wants a few rows of every block, would cost as much as a scan.
-     */
-    private static final int ROWS_FOR_A_PASSING_ONE = 128;
-
     private final DerivedCache cache;
     private final Scratch.Pool scratch;
     private final LongResults longResults;
@@ -162,20 +156,12 @@ public final class QueryDeriver implements Deriver, QuerySession {
             return passing(derivation, inputs, source, wanted);
         }
         var key = new BlockResult.Key(derivation.id, source.id());
-        if (derivation.isInPlace
-                && ROWS_FOR_A_PASSING_ONE * Bitmaps.count(wanted) < source.rowCount()
-                && !isKept(key, wanted)) {
-            return passing(derivation, inputs, source, wanted);
-        }
         BlockResult result = cache.get(
                 key,
                 BlockResult.class,
                 () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), Heap::bytes));
-        return result.get(inputs, wanted, evaluator, () -> resized(derivation, key, result));
-    }
-
-    private boolean isKept(BlockResult.Key key, long[] wanted) {
-        return cache.peek(key) instanceof BlockResult kept && kept.has(wanted);
+        BlockResult used = derivation.isInPlace ? result.orExcerpt(wanted, source.scratch::allocate) : result;
+        return used.get(inputs, wanted, evaluator, () -> resized(derivation, key, result));
     }
 
     private void resized(Derivation derivation, Object key, DerivedCache.Entry entry) {

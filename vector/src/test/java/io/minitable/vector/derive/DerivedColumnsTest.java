@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -158,6 +159,20 @@ class DerivedColumnsTest {
         }
         EXPRESSIONS.forEach(sql -> twins.assertAgree(sql, expression(sql), _ -> true));
         assertThat(twins.cachedBytes()).isBetween(1L, cacheBytes);
+    }
+
+    /** As in a refresh, after a scan of the even rows. */
+    @Test
+    void aFewMoreRowsAreComputedBesideTheKnownOnesAndNotKept() {
+        put(0, 8000);
+        LongPredicate few = id -> id % 200 == 0 || id == 7 || id == 4001;
+        for (String sql : EXPRESSIONS) {
+            twins.derive(expression(sql), id -> id % 2 == 0);
+            twins.assertAgree(sql, expression(sql), few);
+        }
+        long before = twins.computedInPlace();
+        twins.derive(expression("length(url)"), few);
+        assertThat(twins.computedInPlace() - before).isEqualTo(2);
     }
 
     @ParameterizedTest
