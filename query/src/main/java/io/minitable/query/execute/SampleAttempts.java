@@ -157,10 +157,6 @@ final class SampleAttempts implements AutoCloseable {
                 lane = chooseLane();
             }
         }
-        if (lane.givesWay()) {
-            // It would gain little, and a refusal could double its cost.
-            choice.takeNoMoreOffers();
-        }
         Turns queue = turnsIn(lane);
         admission.requireNoBacklog(
                 lane,
@@ -170,7 +166,9 @@ final class SampleAttempts implements AutoCloseable {
         turn = queue.request(context.requester());
         await(turn.begun());
         isFirstOfFamily = lane == Lane.UNTRIED && cost.beginFirstBuild();
-        chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
+        // A long attempt would gain little by an offer, and a refusal could double its cost.
+        boolean isLong = lane.givesWay() && lane != Lane.SHORT_REPEAT;
+        chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered, !isLong);
         long most = ownSnapshot().orElse(Long.MAX_VALUE);
         if (most < chosen.watermark()
                 && !Freshness.now(chosen.reading(), most, context.settings()).isStale()) {

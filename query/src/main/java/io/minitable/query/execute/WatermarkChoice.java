@@ -101,10 +101,6 @@ final class WatermarkChoice {
         return this;
     }
 
-    void takeNoMoreOffers() {
-        offers = null;
-    }
-
     private Optional<Chosen> offered() {
         long least = Math.max(settings.minWatermark().orElse(0), context.seen().highest());
         return Optional.ofNullable(offers)
@@ -127,11 +123,11 @@ final class WatermarkChoice {
             reading = context.cancellation().await(offer.confirmation());
         } catch (MinitableException unanswered) {
             context.cancellation().check();
-            takeNoMoreOffers();
+            offers = null;
             throw new Unconfirmed();
         }
         if (reading.isEmpty()) {
-            takeNoMoreOffers();
+            offers = null;
             renewPatience();
             throw new Unconfirmed();
         }
@@ -156,9 +152,12 @@ final class WatermarkChoice {
     }
 
     /** The watermark for a query that has waited for its turn. That time is not held against the servers. */
-    Chosen afterWait(Duration wait, Chosen before, @Nullable MinitableException earlier) {
+    Chosen afterWait(Duration wait, Chosen before, @Nullable MinitableException earlier, boolean takesOffer) {
         patienceStartNanos += wait.toNanos();
-        return wait.compareTo(NEGLIGIBLE_WAIT) < 0 && before.offer == null ? before : choose(earlier);
+        if (wait.compareTo(NEGLIGIBLE_WAIT) < 0 && before.offer == null) {
+            return before;
+        }
+        return takesOffer ? choose(earlier) : read(earlier);
     }
 
     OptionalLong fixed() {
@@ -232,10 +231,10 @@ final class WatermarkChoice {
 
     /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
     Chosen choose(@Nullable MinitableException earlier) {
-        Optional<Chosen> offered = justRead == null ? offered() : Optional.empty();
-        if (offered.isPresent()) {
-            return offered.get();
-        }
+        return justRead == null ? offered().orElseGet(() -> read(earlier)) : read(earlier);
+    }
+
+    private Chosen read(@Nullable MinitableException earlier) {
         awaitEarlierReads();
         Chosen chosen = choose(justRead == null ? current() : justRead);
         justRead = null;
