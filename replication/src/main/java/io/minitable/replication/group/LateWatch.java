@@ -128,12 +128,12 @@ final class LateWatch {
         }
         long delayNanos = (nowNanos - peer.loadedUntilNanos < 0 ? 0 : queuedNanos)
                 + TimeUnit.MILLISECONDS.toNanos(beat.getDelayMillis());
+        // A delay that is over when it is first seen is not worth an election, however long it was.
+        peer.share.add(delayNanos, Math.max(tickNanos, nowNanos - peer.heardNanos - peer.usualGapNanos), nowNanos);
         long gapNanos = Math.min(greetingNanos, peer.gaps.note(nowNanos - peer.heardNanos, nowNanos));
         boolean isFollowedUp = beat.getDelayMillis() >= Outbox.FOLLOWED_DELAY_MILLIS;
         peer.usualGapNanos = isFollowedUp ? 0 : gapNanos;
         peer.heardNanos = nowNanos;
-        // One delay that is over when it is first seen is not worth an election, however long it was.
-        peer.share.add(delayNanos, tickNanos, nowNanos);
         judge(peer);
         if (isFollowedUp && !contacts.isLate(peerId)) {
             checkSoon.run();
