@@ -116,11 +116,8 @@ public interface ReplicationHost<R> {
      */
     void watchForLateness(LongSupplier overdueNanos);
 
-    /** Whether a sync has lately taken so long that an election here would take seconds, and might well fail. */
-    boolean hasSlowDisk();
-
-    /** Whether its peers have lately taken this node for late, so that it should be given no leaders yet. */
-    boolean isOnProbation();
+    /** Whether a handover to this node would be quick, and its peers have not lately taken it for late. */
+    boolean isFitForMoreLeaders();
 
     /** The listener runs whenever a {@link Closing#time} may have risen. It must be quick. */
     void onClosing(Runnable listener);

@@ -36,6 +36,10 @@ public final class Contacts {
     private final Map<Long, Long> roundsToEcho = new LinkedHashMap<>();
     private final Set<Long> suspectIds = new LinkedHashSet<>();
     private final Set<Long> lateIds = new LinkedHashSet<>();
+
+    /** Those of the {@link #lateIds} that are late at this moment. The others were within the last second. */
+    private final Set<Long> lateNowIds = new LinkedHashSet<>();
+
     private final long startTick;
     private long generation;
     private long firstRound;
@@ -136,19 +140,29 @@ public final class Contacts {
     /** Has the beats say that a peer is late, or no longer. */
     public void setLate(long peerId, boolean isLate) {
         changed |= isLate ? lateIds.add(peerId) : lateIds.remove(peerId);
+        setLateNow(peerId, isLate && isLateNow(peerId));
+    }
+
+    /** Only a peer that {@link #isLate} may be. */
+    public void setLateNow(long peerId, boolean isLateNow) {
+        changed |= isLateNow ? lateNowIds.add(peerId) : lateNowIds.remove(peerId);
+    }
+
+    boolean isLateNow(long peerId) {
+        return !lateNowIds.isEmpty() && lateNowIds.contains(peerId);
     }
 
     public boolean isLate(long peerId) {
         return !lateIds.isEmpty() && lateIds.contains(peerId);
     }
 
-    /** As {@link #isSuspectedByMost}, for a peer that is late. A voter that is late itself has no say. It would be no better a leader, and the two would depose each other without end. */
+    /** As {@link #isSuspectedByMost}, for a peer that is late. A voter that is late itself just now has no say. It would be no better a leader, and the two would depose each other without end. */
     boolean isLateByMost(long peerId, GroupMembers members) {
         return isLate(peerId)
                 && mostAgree(
                         members,
                         session -> session.lateIds.contains(peerId)
-                                && !isLate(session.node().getId()));
+                                && !isLateNow(session.node().getId()));
     }
 
     /** Whether at least two peers take a node for late, which may be this one. */

@@ -133,7 +133,7 @@ public final class Raft {
         return outgoing.isEmpty()
                 && switch (role) {
                     case Leader leader -> leader.isQuiet();
-                    case Follower follower -> follower.isQuiet(contacts) && !hasLateLeader();
+                    case Follower follower -> follower.isQuiet(contacts) && !wantsToOust();
                     case Candidate _ -> false;
                 };
     }
@@ -336,6 +336,11 @@ public final class Raft {
         return contacts.isLate(leaderId()) && contacts.isLateByMost(leaderId(), log.effectiveMembers());
     }
 
+    /** One follower has to find the leader late at this moment. For the other it is enough that it has just been. */
+    private boolean wantsToOust() {
+        return contacts.isLateNow(leaderId()) && hasLateLeader();
+    }
+
     /**
      * Whether an attempt to replace this late leader is under way, which it begins if one is due. Unlike a stalled leader, a late one goes
      * on appending. Each append would end a candidacy, or make a voter's log longer than the candidate's. So they are dropped meanwhile,
@@ -343,7 +348,7 @@ public final class Raft {
      */
     private boolean isOusting(long nodeId) {
         if (nodeId == leaderId()
-                && hasLateLeader()
+                && wantsToOust()
                 && (oustedTerm != log.term() || ticker.since(oustingTick) >= BETWEEN_OUSTINGS_TICKS)) {
             beginOusting();
         }

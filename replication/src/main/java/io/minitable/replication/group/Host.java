@@ -370,13 +370,10 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
-    public boolean hasSlowDisk() {
-        return surroundings.sharedLog().isSlow();
-    }
-
-    @Override
-    public boolean isOnProbation() {
-        return probation.lasts(surroundings.environment().loop().nanoTime());
+    public boolean isFitForMoreLeaders() {
+        return !surroundings.sharedLog().isSlow()
+                && !stalls.areAllLate()
+                && !probation.lasts(surroundings.environment().loop().nanoTime());
     }
 
     @Override

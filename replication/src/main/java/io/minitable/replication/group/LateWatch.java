@@ -216,11 +216,10 @@ final class LateWatch {
         peer.lateNanos = isAbove ? loop.nanoTime() : peer.lateNanos;
         boolean isLate = isAbove
                 || (wasLate && lowerBar + LATE_SHARE / 2 < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
-        if (isLate != wasLate) {
-            contacts.setLate(peerId, isLate);
-            if (isLate) {
-                onLate.run();
-            }
+        contacts.setLate(peerId, isLate);
+        contacts.setLateNow(peerId, isAbove);
+        if (isLate && !wasLate) {
+            onLate.run();
         }
     }
 

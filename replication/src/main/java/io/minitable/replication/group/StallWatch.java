@@ -32,6 +32,7 @@ final class StallWatch {
     private static final int STARTING_SECONDS = 5;
 
     private static final int LEAST_PATIENCE_TICKS = 2;
+    private static final double ALL_LATE_SHARE = 1.0 / 3;
     private static final int STRETCH_IF_ALL_ARE_LATE = 5;
 
     /** A silence this long was worth an election, so it is no reason to be more patient, unless it soon follows another. */
@@ -115,6 +116,11 @@ final class StallWatch {
     /** By how much its own timer is overdue. After a stall, beats may leave before that has fired. */
     long overdueNanos() {
         return watching ? loop.nanoTime() - dueNanos : 0;
+    }
+
+    /** Whether this node, or most of its peers, are so late that any change of leader would take long. */
+    boolean areAllLate() {
+        return watching && lateness.usualShare() > ALL_LATE_SHARE;
     }
 
     /** To be called at each tick. */

@@ -248,8 +248,8 @@ public final class AdminService {
     }
 
     private CompletableFuture<InspectReplicaResponse> inspect(InspectReplicaRequest request) {
-        InspectReplicaResponse.Builder response = InspectReplicaResponse.newBuilder()
-                .setWarmingUp(!warmUp.isOver() || host.hasSlowDisk() || host.isOnProbation());
+        InspectReplicaResponse.Builder response =
+                InspectReplicaResponse.newBuilder().setWarmingUp(!warmUp.isOver() || !host.isFitForMoreLeaders());
         host.group(request.getTabletId())
                 .map(ReplicatedGroup::status)
                 .ifPresent(status -> response.setTerm(status.term())
