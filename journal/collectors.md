@@ -58,3 +58,17 @@ In one first minute of the set-up `real` on crowded cores (c578c8e0), the 14 GB 
 
 Their heaps start at 32 MB. Starting at 3 GB cut a first minute's pauses from 92 to 19 on the sample server, but raised their sum from 0.8 to 1.3 s and the longest from 61 to 505 ms, and the gateway grew to 7.6 GB instead of 0.9.
 That was one run each, on crowded cores. Nothing spoke for a change.
+
+## A heap that stays warm
+
+On twenty machines, gateways [stalled in the kernel](where-the-time-goes.md#the-second-run-c3f01f4a) while ZGC walked through 15 GB that had been idle for 18 minutes. We infer that the host had taken those pages back.
+
+| option | why not, or why |
+| --- | --- |
+| Touch every page now and then | It holds memory that nobody uses, and costs a pass over the heap. |
+| A collection every few seconds | A burst of 1 GB a second still walks through cold pages, and a calm node has needless safepoints. |
+| A fixed low soft limit | Once the caches outgrow it, the collector never rests. |
+| **A soft limit of 1 GB plus one and a half times what is alive** | Chosen. A burst can still use the rest, which is readied as before. |
+
+With 300 analysts on 3 million rows, a gateway with 0.7 GB alive then stayed below 2 GB, and collected every 10 to 27 s. A sample server stayed below 2.5 GB. No thread stalled for memory.
+Those heaps had only 3 and 3.5 GB. **The stall itself was not reproduced:** on this machine, 64 MB of shared memory were rewritten in 8 to 10 ms after up to five idle minutes, as they were at once.

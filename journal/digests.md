@@ -34,4 +34,18 @@ The bound on the rows that a repeat reads was 156 before differences, and then 3
 
 ## What it costs
 
-A replica reads a column of a block in full the first time that any kept result uses it, even if the query's filter skips most rows. For a narrow window over long texts that can be far more than the scan, once.
+`bench/twenty-shards.py real --rows 3000000` ran once for each row, on eight cores. The shares are of the samples in a flight recording of the sample server's queries, once warm.
+
+| | digests' share of a query's CPU |
+| --- | --- |
+| as first landed (93065283) | 35% |
+| a block at the edge of a range of keys keeps its sums; one digest serves an answer and its kept groups; the store reads long blocks in the background (4b018312) | 14% |
+
+In one process with 20 million rows, on crowded cores, they added 0.9 ms to a difference of two seconds, which took 7.5, and 2.5 ms to one of a minute, which took 29.
+A background thread also reads every column of each long block once. Otherwise the first panel on a long text would read all of it, however narrow its window.
+
+**A bug of the first version.** A wide numeric is an integer in one block and a cell in another, and the two had different hashes. We had assumed that such a cell has eight bytes. Equal replicas then sent everything, so no answer was wrong and no test of answers failed. `RowDigestsTest` now compares the layouts.
+
+## What it does not cover
+
+Memory that goes wrong after it was hashed, as in a dictionary, or during one scan or merge. A kept result has such an error until it is dropped. In 0.5.0 that was so too, except that a change of replica ended it.

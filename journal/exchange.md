@@ -93,6 +93,14 @@ The tail fell, and the typical run rose, as the cost of a refresh predicts.
 - **That an owner may always fetch what the shards keep.** In the first minute on 400 million rows, one server's recording showed it pulling a megabyte from most shards while others failed the request, again and again. The likely cause is hedges that reached owners which kept nothing. Such an owner now declines at once.
   It also used to give up after waiting 500 ms for another query's build, which can fail the rerun that makes a slow answer fresh.
 
+## Choosing by cost
+
+A gateway merged 100 million values in 4.1 s, which is 40 ns each, and a million groups with their final step in 650 ms (the first table). So a group costs as much as 16 values, and had been weighed as two.
+At full size, a new read took owners 480 ms in one traced run: 60 until the shards gave up, 80 to measure, 250 for the owners, and 90 for the rest of the query. Their refreshes took 30 to 60 ms, against 5 to 10 for the rest.
+
+The limit for values is therefore 8 million, which a gateway merges in a third of a second. That for groups stays at half a million. The owners of all a query's counts and its other aggregates are now asked in one round.
+**This is arithmetic on earlier runs.** Neither change has been timed, nor has a new count of 100 million values on shards that keep nothing.
+
 ## What stands in the way
 
 - **A refresh repeats its pass for each partition.** The remedy is for a shard to compute one difference of the whole fragment, with the bucket as one more key, and keep it for the moment in which all the owners ask.

@@ -38,3 +38,12 @@ The latter's were all of a 1% sample that was not yet ready after the start, so 
 ## Not built
 
 The other replica of a shard still keeps nothing for a failover. Keeping every result twice would double the memory and the upkeep, and gateways would still have to fetch counted values from all shards again.
+
+## Ahead-of-time caches
+
+JDK 25 can store loaded and linked classes and methods' profiles, but no compiled code. With a node's options, which name ZGC and the vector module, it made a cache but reported `no aot-linked classes`, so we went no further.
+
+Two runs of `bench/twenty-shards.py real --rows 3000000` had first minutes of 6.5 and 11 s (93065283, and just before 4b018312). Their two gateways shared four cores with the tablet servers and the load, and were starved: the slowest panel had 0.66 s of CPU in 7.3 s.
+A gateway's panel took 39 ms of CPU in the first seconds, 12 after half a minute, and 8 after two. Its classes were nearly all loaded by then, so it is the compiling that takes time.
+
+At full size the shards were the limit instead. For its first seconds nearly every panel is new, and one panel on JSON took a shard 11 s of CPU. **That alone is over a second on eight cores,** so the target needs such columns derived before anyone asks.
