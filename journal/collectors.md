@@ -71,4 +71,4 @@ On twenty machines, gateways [stalled in the kernel](where-the-time-goes.md#the-
 | **A soft limit of 1 GB plus one and a half times what is alive** | Chosen. A burst can still use the rest, which is readied as before. |
 
 With 300 analysts on 3 million rows, a gateway with 0.7 GB alive then stayed below 2 GB, and collected every 10 to 27 s. A sample server stayed below 2.5 GB. No thread stalled for memory.
-Those heaps had only 3 and 3.5 GB. **The stall itself was not reproduced:** on this machine, 64 MB of shared memory were rewritten in 8 to 10 ms after up to five idle minutes, as they were at once.
+Those heaps had only 3 and 3.5 GB. **The stall itself was not reproduced:** on this machine, 64 MB of shared memory were rewritten in 8 to 10 ms after up to ten idle minutes, as they were at once.

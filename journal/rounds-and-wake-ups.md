@@ -21,7 +21,9 @@ So the gateway's one sending thread adds about a millisecond, and the usual requ
 | the timer's thread, to set the round's first check | 1 | none |
 | once the round has taken 10 ms, as most do: the timer's thread, the query's, and a virtual thread for each shard that is out, each with a timer every 4 ms | 2, and 2 a shard for each check | the query's thread, for each check |
 | the last answer | a virtual thread, which wakes the query's | the query's thread |
+| helpers for the search for crossing rows, in the process that is described below | 3.4 to 3.6 | 0.3 to 0.5 |
 
+A scan called its helpers by the time of its first block, which also sets it up, so a refresh of 3 ms looked long. It now goes by its first half millisecond, at the same CPU.
 The query's own thread now watches all the shards, and sends the hedges. A shard gets a thread only for a failure or a second page. Two more wake-ups would go if a server computed on its socket thread, where a page fault would stop its intake. That was not tried.
 Panels already share a packet when their requests meet in one turn of the socket thread. At twelve panels a second they seldom do, and holding one back would cost what it saves.
 

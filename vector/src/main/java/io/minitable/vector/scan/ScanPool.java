@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class ScanPool implements AutoCloseable {
     private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
+    /** A job's pace is judged only after this part of a helper's share. Its first unit also sets it up, and would make any refresh look long. */
+    private static final int TRIALS_IN_A_SHARE = 8;
+
     /** The least work that is worth another thread. */
     private final long helperNanos;
 
@@ -99,8 +102,11 @@ public final class ScanPool implements AutoCloseable {
                     var _ = callHelpers(expectedNanos);
                 }
                 for (int done = 1; step(first); done++) {
-                    long leftNanos = (System.nanoTime() - startNanos) / done * (units.size() - next.get());
-                    if (leftNanos > helperNanos && (callHelpers(leftNanos) || share.isLong())) {
+                    long spentNanos = System.nanoTime() - startNanos;
+                    long leftNanos = spentNanos / done * (units.size() - next.get());
+                    if (spentNanos > helperNanos / TRIALS_IN_A_SHARE
+                            && leftNanos > helperNanos
+                            && (callHelpers(leftNanos) || share.isLong())) {
                         call(first);
                         break;
                     }
