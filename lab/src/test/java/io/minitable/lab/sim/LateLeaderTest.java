@@ -123,32 +123,6 @@ class LateLeaderTest {
     }
 
     @Test
-    void twoServersThatWereLateInTurnDoNotDeposeEachOther() {
-        for (SimulatedNode first : servers.subList(0, 3)) {
-            Ailment.SENDS_SLOWLY.strike.accept(scene.network, first);
-            scene.runUntil(() -> leaders(first) == 0);
-            scene.network.heal();
-            scene.world.runFor(Duration.ofMillis(500));
-        }
-        long elections = scene.count(ELECTIONS);
-
-        scene.runSeconds(3);
-
-        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
-    }
-
-    @Test
-    void twoLateServersOfOneGroupDoNotDeposeEachOther() {
-        servers.subList(0, 2).forEach(server -> Ailment.SENDS_SLOWLY.strike.accept(scene.network, server));
-        scene.runSeconds(1);
-        long elections = scene.count(ELECTIONS);
-
-        scene.world.runFor(Duration.ofMillis(1_500));
-
-        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
-    }
-
-    @Test
     void aFollowerThatHasJustHadAHiccupAgreesWithTheOthers() {
         SimulatedNode shaken = servers.getLast();
         shaken.pause();

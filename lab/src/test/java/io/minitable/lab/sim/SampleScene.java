@@ -54,13 +54,17 @@ final class SampleScene {
     }
 
     SampleScene(World world, int tablets, Map<String, String> overrides, String... rates) {
+        this(world, 4, tablets, overrides, rates);
+    }
+
+    SampleScene(World world, int tabletServers, int tablets, Map<String, String> overrides, String... rates) {
         this.world = world;
         network = world.network();
         deliveries = new Deliveries(network);
         Map<String, String> settings = new HashMap<>(
                 Map.of("sample.retention", "2s", "sample.fold_interval", "500ms", "controller.balance", "off"));
         settings.putAll(overrides);
-        cluster = new SimulatedCluster(world, settings, 4, 2);
+        cluster = new SimulatedCluster(world, settings, tabletServers, 2);
         cluster.awaitHealthy();
         workload = new Workload(cluster);
         client = MinitableClient.on(cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS);
