@@ -7,6 +7,8 @@ A server that is starved, stutters, syncs slowly or loses packets fell between t
 
 The targets are a worst age of 250 ms, writes that resume in 300 ms, and no election when all are slow. **The first two are met for a slow disk, nearly for starvation and loss, and not for stuttering. The third is missed, and that case is now worse than before.**
 
+[A later change](elections-that-do-not-pay.md) replaced the rules below, after they had made servers depose each other without end.
+
 ## Measured
 
 ```sh

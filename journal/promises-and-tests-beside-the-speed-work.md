@@ -41,6 +41,8 @@ No new wrong answer was found for these:
 | `BadMachineTest.java:64` | Stricter. It no longer demands harm, but an age under 250 ms throughout, and that the leaders leave. | Yes | |
 | `PlantedBug` | Fifteen new seeds, for the same bugs. | Yes: the simulator has a new fault. | Yes |
 
+Since this review, `Rescuer` touches a forgotten table in a cluster that is not whole only if that is the home of a held part with sampled rows, or no other table is left.
+
 The other changed tests and fixtures follow renamed code, or check more.
 
 ## Promises

@@ -44,8 +44,10 @@ class SeveralLateServersTest {
     @Test
     void whereTwoAreLateAtOnceNeitherGetsTheOthersLeaders() {
         SimulatedNode leader = scene.leader(0);
-        SimulatedNode follower =
-                replicas.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+        SimulatedNode follower = replicas.stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow();
         makeLate(leader);
         makeLate(follower);
         scene.runSeconds(1);
