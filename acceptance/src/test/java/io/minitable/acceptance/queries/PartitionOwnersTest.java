@@ -52,6 +52,11 @@ class PartitionOwnersTest {
                 cluster.kill(servers.getLast());
                 change(cluster, first, 4);
                 check(cluster, first);
+                // Equal replicas have equal digests.
+                for (LocalNode gateway : cluster.nodes(RoleName.GATEWAY)) {
+                    assertThat(standingAnswers(gateway, "changes")).isPositive();
+                    assertThat(standingAnswers(gateway, "mismatched")).isZero();
+                }
             }
         }
     }
@@ -75,6 +80,10 @@ class PartitionOwnersTest {
         for (String panel : PANELS) {
             assertThat(analyst.run(panel)).as(panel).isEqualTo(cluster.query(panel));
         }
+    }
+
+    private static double standingAnswers(LocalNode gateway, String form) {
+        return TestCluster.metric(gateway, "minitable_gateway_standing_answers_total{as=\"" + form + "\"");
     }
 
     private static double answers(List<LocalNode> servers, String way) {
