@@ -158,6 +158,10 @@ public final class CommitPart {
         return captured.leastHeapBytes() + others.leastHeapBytes();
     }
 
+    long pageBytes() {
+        return captured.pageBytes() + others.pageBytes();
+    }
+
     /** Whether it has the key, and that did not miss. */
     boolean hasStaged(Key key) {
         return others.hasStaged(key) || captured.hasStaged(key);

@@ -11,6 +11,9 @@ import java.nio.ByteBuffer;
 final class KeyLeaf {
     private static final int SLOT_BYTES = Integer.BYTES;
     private static final int HEADER_BYTES = Integer.BYTES + Character.BYTES;
+    static final int OVERHEAD_BYTES = SLOT_BYTES + HEADER_BYTES;
+
+    final KeyTotals totals = new KeyTotals();
 
     private ByteBuffer page;
     private int count;
@@ -25,7 +28,7 @@ final class KeyLeaf {
 
     /** What the key takes of a page. */
     static int bytesOf(Key key) {
-        return SLOT_BYTES + HEADER_BYTES + key.bytes().length;
+        return OVERHEAD_BYTES + key.bytes().length;
     }
 
     int count() {
@@ -59,8 +62,20 @@ final class KeyLeaf {
         return page.getInt(recordAt(index));
     }
 
-    void setNote(int index, int note) {
+    void setNote(int index, Key key, long hash, int note) {
+        totals.count(-1, key, hash, note(index));
+        totals.count(1, key, hash, note);
         page.putInt(recordAt(index), note);
+    }
+
+    /** Adds up its first keys. */
+    private KeyTotals totalsBefore(int end) {
+        var sums = new KeyTotals();
+        for (int index = 0; index < end; index++) {
+            Key key = key(index);
+            sums.count(1, key, key.hash(), note(index));
+        }
+        return sums;
     }
 
     /** As {@link java.util.Arrays#binarySearch}. */
@@ -95,7 +110,8 @@ final class KeyLeaf {
     }
 
     /** It must {@linkplain #hasRoomFor have room}. */
-    void insert(int index, Key key, int note) {
+    void insert(int index, Key key, long hash, int note) {
+        totals.count(1, key, hash, note);
         recordsFrom -= HEADER_BYTES + key.bytes().length;
         page.putInt(recordsFrom, note)
                 .putChar(recordsFrom + Integer.BYTES, (char) key.bytes().length)
@@ -104,15 +120,20 @@ final class KeyLeaf {
                 .putInt(index * SLOT_BYTES, recordsFrom);
     }
 
-    /** The room of their records stays unused. */
-    void removeFirst(int removed) {
+    /** Returns their totals. The room of their records stays unused. */
+    KeyTotals removeFirst(int removed) {
+        KeyTotals gone = totalsBefore(removed);
+        totals.add(-1, gone);
         count -= removed;
         page.put(0, page, removed * SLOT_BYTES, count * SLOT_BYTES);
+        return gone;
     }
 
     /** Removes the keys from this index on, and returns them in a page of the same size. */
     KeyLeaf cutAt(int index, LockPages.Account pages) {
         KeyLeaf upper = copy(index, count, pages.take(capacity()));
+        upper.totals.add(1, upper.totalsBefore(upper.count));
+        totals.add(-1, upper.totals);
         if (index < count) {
             KeyLeaf lower = copy(0, index, ByteBuffer.allocate(capacity()));
             page.put(0, lower.page, 0, capacity());

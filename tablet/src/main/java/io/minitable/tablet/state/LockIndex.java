@@ -28,7 +28,7 @@ final class LockIndex<O> {
     private final LockPages.Account pages;
     private final Map<O, Owner<O>> byOwner = new HashMap<>();
     private final Map<Integer, Owner<O>> byNumber = new HashMap<>();
-    private Node root;
+    private final Node root;
     private int lastNumber;
 
     /** An entry has the hash in its high half, and its owner's number, which is never 0, in its low half. */
@@ -77,7 +77,6 @@ final class LockIndex<O> {
         if (--known.keys == 0) {
             byOwner.remove(owner);
             byNumber.remove(known.number);
-            root = byOwner.isEmpty() && root.halves != null ? new Node(0, LEAST_SLOTS) : root;
         }
     }
 

@@ -5,17 +5,12 @@ import io.minitable.core.KeyRange;
 import io.minitable.protocol.StagedRow;
 import io.minitable.tablet.storage.LockPages;
 import java.util.Iterator;
-import java.util.List;
 
 /** Some keys of a part, and their totals. Each key's note has the kind of its staged row, and the size of its change. */
 final class PartKeys {
     private static final int KIND_BITS = 2;
 
     private final SortedKeys keys;
-    private int stagedCount;
-    private long stagedHashSum;
-    private long keyBytes;
-    private long rowBytes;
 
     PartKeys(LockPages.Account pages) {
         this(new SortedKeys(pages));
@@ -41,7 +36,7 @@ final class PartKeys {
         return note & ((1 << KIND_BITS) - 1);
     }
 
-    private static boolean isStaged(int note) {
+    static boolean isStaged(int note) {
         return note != SortedKeys.ABSENT && kindOf(note) != StagedRow.Kind.MISSED_VALUE;
     }
 
@@ -75,52 +70,37 @@ final class PartKeys {
     }
 
     int stagedCount() {
-        return stagedCount;
+        return keys.totals().stagedKeys;
     }
 
     long stagedHashSum() {
-        return stagedHashSum;
+        return keys.totals().stagedHashSum;
     }
 
     long changeBytes() {
-        return keyBytes + rowBytes;
+        return keys.totals().keyBytes + keys.totals().rowBytes;
+    }
+
+    /** About what they take in leaves, which are not full, and in the index. */
+    long pageBytes() {
+        return 2 * keys.totals().keyBytes + (long) (KeyLeaf.OVERHEAD_BYTES + LockIndex.BYTES_A_KEY) * size();
     }
 
     long leastHeapBytes() {
-        return keys.leastHeapBytes(keyBytes / Math.max(1, size()));
+        return keys.leastHeapBytes();
     }
 
     void put(Key key, long hash, int note) {
-        int replaced = keys.put(key, note);
-        if (replaced != SortedKeys.ABSENT) {
-            count(-1, key, hash, replaced);
-        }
-        count(1, key, hash, note);
+        var _ = keys.put(key, hash, note);
     }
 
-    /** Takes the lowest entries. */
-    void removeFirst(List<SortedKeys.Entry> first) {
-        first.forEach(entry -> count(-1, entry.key(), entry.key().hash(), entry.note()));
-        keys.removeFirst(first.size());
+    /** Removes so many of the lowest. */
+    void removeFirst(int count) {
+        keys.removeFirst(count);
     }
 
     /** Removes the keys from this one on, and returns them. */
     PartKeys cutAt(Key key, LockPages.Account upperPages) {
-        PartKeys upper = new PartKeys(keys.cutAt(key, upperPages));
-        for (SortedKeys.Entry entry : upper.keys) {
-            long hash = entry.key().hash();
-            count(-1, entry.key(), hash, entry.note());
-            upper.count(1, entry.key(), hash, entry.note());
-        }
-        return upper;
-    }
-
-    private void count(int sign, Key key, long hash, int note) {
-        keyBytes += (long) sign * key.bytes().length;
-        rowBytes += (long) sign * rowBytesOf(note);
-        if (isStaged(note)) {
-            stagedCount += sign;
-            stagedHashSum += sign * hash;
-        }
+        return new PartKeys(keys.cutAt(key, upperPages));
     }
 }

@@ -2,7 +2,6 @@ package io.minitable.tablet.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.protocol.CommitId;
@@ -44,7 +43,13 @@ public final class Parts {
 
     private final TreeMap<CommitId, CommitPart> byId = new TreeMap<>(ORDER);
     private final LockPages.Account pages;
-    private final LockIndex<CommitPart> locks;
+
+    /**
+     * The halves of a split share it, since dividing it would take a step for each key. It may therefore offer a commit for a key that is not
+     * locked here. A tablet lets go of it with its last part.
+     */
+    private LockIndex<CommitId> locks;
+
     private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
     private final List<UnsavedRow> unsavedRows = new ArrayList<>();
 
@@ -70,7 +75,13 @@ public final class Parts {
     }
 
     public @Nullable CommitPart locking(Key key) {
-        return byId.isEmpty() ? null : locks.find(key.hash(), part -> part.locks(key));
+        CommitId owner = byId.isEmpty() ? null : locks.find(key.hash(), commit -> hasLocked(commit, key));
+        return owner == null ? null : byId.get(owner);
+    }
+
+    private boolean hasLocked(CommitId commit, Key key) {
+        CommitPart part = byId.get(commit);
+        return part != null && part.locks(key);
     }
 
     /** The same, for a write that wants the key. A part of another commit than the given one is then {@linkplain CommitPart#isWanted wanted}. */
@@ -137,25 +148,12 @@ public final class Parts {
 
     private void lock(CommitPart part, Key key, long hash, StagedRow row, Capture capture) {
         int before = part.size();
+        long bytesBefore = part.pageBytes();
         part.put(key, hash, PartKeys.noteOf(row), capture);
         if (part.size() > before) {
-            index(key, hash, part);
+            pages.add(part.pageBytes() - bytesBefore);
+            locks.add(hash, part.id());
         }
-    }
-
-    private void index(Key key, long hash, CommitPart part) {
-        pages.add(pageBytesOf(key));
-        locks.add(hash, part);
-    }
-
-    private void unindex(Key key, long hash, CommitPart part) {
-        pages.add(-pageBytesOf(key));
-        locks.remove(hash, part);
-    }
-
-    /** Leaves are about two thirds full if the keys come in no order. */
-    private static long pageBytesOf(Key key) {
-        return KeyLeaf.bytesOf(key) * 3L / 2 + LockIndex.BYTES_A_KEY;
     }
 
     /** The commit's part, which is made at this time if there is none. */
@@ -232,13 +230,16 @@ public final class Parts {
      */
     void release(CommitPart part, PartKeys keys, List<SortedKeys.Entry> first, long time) {
         checkState(part.isDecided() && part.commitTimestamp() <= time, "a part is drained before its time");
-        keys.removeFirst(first);
+        long bytesBefore = part.pageBytes();
+        keys.removeFirst(first.size());
+        pages.add(part.pageBytes() - bytesBefore);
         for (SortedKeys.Entry entry : first) {
-            unindex(entry.key(), entry.key().hash(), part);
+            locks.remove(entry.key().hash(), part.id());
             unsavedRows.add(new UnsavedRow(entry.key(), null));
         }
         if (part.size() == 0) {
             byId.remove(part.id());
+            locks = byId.isEmpty() ? new LockIndex<>(pages) : locks;
             unsaved.add(part.id());
         } else if (part.state() == State.COMMITTED && !part.isDraining()) {
             update(part, part.record().toBuilder().setDraining(true));
@@ -273,13 +274,10 @@ public final class Parts {
         byId.forEach((commit, part) -> {
             CommitPart upperPart = part.cutAt(key, upper.pages);
             upper.byId.put(commit, upperPart);
-            for (SortedKeys.Entry entry : Iterables.concat(
-                    upperPart.keys(true).entries(), upperPart.keys(false).entries())) {
-                long hash = entry.key().hash();
-                unindex(entry.key(), hash, part);
-                upper.index(entry.key(), hash, upperPart);
-            }
+            pages.add(-upperPart.pageBytes());
+            upper.pages.add(upperPart.pageBytes());
         });
+        upper.locks = byId.isEmpty() ? upper.locks : locks;
         upper.unsaved.addAll(byId.keySet());
         unsaved.addAll(byId.keySet());
         return upper;

@@ -24,11 +24,11 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
     private static final int LEAF_KEYS = 128;
 
     /** Its objects, without the key that it is filed under. */
-    private static final int HEAP_BYTES_A_LEAF = 160;
+    private static final int HEAP_BYTES_A_LEAF = 200;
 
     private final LockPages.Account pages;
     private final TreeMap<Key, KeyLeaf> leaves = new TreeMap<>();
-    private int size;
+    private final KeyTotals totals = new KeyTotals();
 
     SortedKeys(LockPages.Account pages) {
         this.pages = pages;
@@ -37,11 +37,16 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
     record Entry(Key key, int note) {}
 
     int size() {
-        return size;
+        return totals.keys;
+    }
+
+    /** They change with it. */
+    KeyTotals totals() {
+        return totals;
     }
 
     boolean isEmpty() {
-        return size == 0;
+        return size() == 0;
     }
 
     /** The key's note, or {@link #ABSENT}. */
@@ -59,13 +64,14 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
         return rest.hasNext() && range.contains(rest.next().key());
     }
 
-    /** About what it needs of the heap when no page is there, for keys of this mean length. */
-    long leastHeapBytes(long keyLength) {
-        return leaves.size() * (HEAP_BYTES_A_LEAF + keyLength);
+    /** About what it needs of the heap when no page is there. */
+    long leastHeapBytes() {
+        return leaves.size() * (HEAP_BYTES_A_LEAF + totals.keyBytes / Math.max(1, size()));
     }
 
     /** Returns the note that it replaces, or {@link #ABSENT}. */
-    int put(Key key, int note) {
+    int put(Key key, long hash, int note) {
+        totals.count(1, key, hash, note);
         Map.Entry<Key, KeyLeaf> filed = leaves.floorEntry(key);
         KeyLeaf leaf = filed != null ? filed.getValue() : takeFirstLeaf();
         if (filed == null) {
@@ -74,23 +80,23 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
         int found = leaf.search(key);
         if (found >= 0) {
             int replaced = leaf.note(found);
-            leaf.setNote(found, note);
+            totals.count(-1, key, hash, replaced);
+            leaf.setNote(found, key, hash, note);
             return replaced;
         }
-        insert(leaf, -found - 1, key, note);
-        size++;
+        insert(leaf, -found - 1, key, hash, note);
         return ABSENT;
     }
 
-    private void insert(KeyLeaf leaf, int index, Key key, int note) {
+    private void insert(KeyLeaf leaf, int index, Key key, long hash, int note) {
         if (!leaf.hasRoomFor(key) && leaf.capacity() >= LEAF_BYTES && leaf.count() >= LEAF_KEYS) {
             // Keys often come in order, and then leave full leaves behind.
             int cut = index == leaf.count() ? index : leaf.count() / 2;
             KeyLeaf upper = leaf.cutAt(cut, pages);
             if (index < cut) {
-                insert(leaf, index, key, note);
+                insert(leaf, index, key, hash, note);
             } else {
-                insert(upper, index - cut, key, note);
+                insert(upper, index - cut, key, hash, note);
             }
             leaves.put(upper.key(0), upper);
             return;
@@ -98,7 +104,7 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
         if (!leaf.hasRoomFor(key)) {
             leaf.moveTo(pages.take(Integer.highestOneBit(leaf.capacity() + KeyLeaf.bytesOf(key) - 1) << 1));
         }
-        leaf.insert(index, key, note);
+        leaf.insert(index, key, hash, note);
     }
 
     private KeyLeaf takeFirstLeaf() {
@@ -124,18 +130,17 @@ final class SortedKeys implements Iterable<SortedKeys.Entry> {
                 leaves.pollLastEntry();
             }
         }
-        upper.leaves.values().forEach(leaf -> upper.size += leaf.count());
-        size -= upper.size;
+        upper.leaves.values().forEach(leaf -> upper.totals.add(1, leaf.totals));
+        totals.add(-1, upper.totals);
         return upper;
     }
 
     /** Removes so many of the lowest keys. */
     void removeFirst(int count) {
-        size -= count;
         for (int left = count; left > 0; ) {
             KeyLeaf leaf = leaves.firstEntry().getValue();
             int removed = Math.min(left, leaf.count());
-            leaf.removeFirst(removed);
+            totals.add(-1, leaf.removeFirst(removed));
             if (leaf.count() == 0) {
                 leaves.pollFirstEntry();
             }

@@ -42,7 +42,7 @@ class SortedKeysTest {
                     }
                 }
                 default -> {
-                    assertThat(keys.put(key, step)).isEqualTo(twin.getOrDefault(key, SortedKeys.ABSENT));
+                    assertThat(keys.put(key, key.hash(), step)).isEqualTo(twin.getOrDefault(key, SortedKeys.ABSENT));
                     twin.put(key, step);
                 }
             }
@@ -60,6 +60,9 @@ class SortedKeysTest {
     }
 
     private static void assertSame(SortedKeys keys, Map<Key, Integer> twin) {
+        var totals = new KeyTotals();
+        twin.forEach((key, note) -> totals.count(1, key, key.hash(), note));
+        assertThat(keys.totals()).usingRecursiveComparison().isEqualTo(totals);
         assertThat(keys.size()).isEqualTo(twin.size());
         assertThat(ImmutableList.copyOf(keys))
                 .isEqualTo(twin.entrySet().stream()
