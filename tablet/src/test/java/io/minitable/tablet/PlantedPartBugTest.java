@@ -19,10 +19,10 @@ class PlantedPartBugTest {
     @SuppressWarnings("ImmutableEnumChecker") // The arguments of scenarios are constants.
     enum Bug {
         A_WRITE_IGNORING_A_LOCK(
-                new Patch("tablet.state.EntryWrites", "result == null && parts.locking(keys.get(i)) != null", "false"),
+                new Patch("tablet.state.EntryWrites", "result == null && isLocked(keys.get(i))", "false"),
                 Scenario.of(STATE, "aWriteDoesNotOvertakeAnEarlierOneOfItsKeyThatMetALock")),
         A_STAGE_IGNORING_A_LOCK(
-                new Patch("tablet.state.Staging", "rival != null && !rival.equals(own)", "false"),
+                new Patch("tablet.state.Staging", "rival != null && !rival.id().equals(own)", "false"),
                 Scenario.of(STATE, "aCheckLocksItsKeyAndWritesNothing")),
         AN_OLDER_SENDER_GETTING_A_RESULT_THAT_IT_CANNOT_READ(
                 new Patch("tablet.state.EntryWrites", "!parts.isEmpty() && !write.getParksLockedKeys()", "false"),
@@ -55,8 +55,8 @@ class PlantedPartBugTest {
                 new Patch("tablet.state.Parts", "if (part.state() == State.STAGED) {", "if (true) {"),
                 Scenario.of(STATE, "aHeldPartNeverLapsesAndOneThatIsMadeAgainShowsThat")),
         A_STAGED_PART_THAT_NEVER_LAPSES(
-                new Patch("tablet.replica.CommitProposer", "> CHECKS_TO_LAPSE", "< 0"),
-                Scenario.of(UPKEEP, "aPartLapsesUnlessItIsRenewedOrHeld")),
+                new Patch("tablet.replica.CommitProposer", "CHECKS_TO_LAPSE = 12;", "CHECKS_TO_LAPSE = 1200;"),
+                Scenario.of(UPKEEP, "aPartThatIsInTheWayLapsesUnlessItIsRenewedOrHeld")),
         A_HOLD_WITHOUT_ITS_LEAD(
                 new Patch("tablet.state.Parts", "clockRuns && part.hasCapturedRows()", "false"),
                 Scenario.of(STATE, "onlyAPartWithCapturedRowsUnderARunningClockIsHeldAheadAndHoldsTheSettledTime")),

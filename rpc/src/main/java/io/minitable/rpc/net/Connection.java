@@ -76,9 +76,13 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                             tls.noteSecured(channel, handler.engine().getSession());
                         }
                     });
-                    // The flush waits behind the thread's other tasks. So all of a turn's records are encrypted and then all are sent,
-                    // each while its code is in the processor's cache. That saves a busy tablet server a twentieth of its loop's time.
-                    channel.pipeline().addLast(new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true), handler);
+                    // The flush waits behind the thread's other tasks. So all of a turn's records are encrypted and
+                    // then all are sent,
+                    // each while its code is in the processor's cache. That saves a busy tablet server a twentieth of
+                    // its loop's time.
+                    channel.pipeline()
+                            .addLast(
+                                    new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true), handler);
                 }
                 channel.pipeline().addLast(Frame.splitter(), connection.get());
             }
