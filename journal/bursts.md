@@ -15,7 +15,7 @@ We put that down to refusals: a tablet refuses what it cannot begin within a sec
 | A client waits twice as long as the server's slowest recent write | 8,105 | 1,507 |
 | No handover is offered to a follower that lacks what was appended 250 ms ago | 1,811 | 1,508 |
 
-The code before all three fails the test on the acknowledged rows too. The first line was not measured apart from the others, so its gain is not known.
+The code before all three fails the test on the acknowledged rows too. Its counts were not kept, so the first line's gain is not known.
 
 **Refusals were the least of it.** Counting answers by kind showed fifteen redirects for each refusal.
 

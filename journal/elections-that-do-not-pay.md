@@ -41,9 +41,9 @@ We had hoped for one comparison. Each further rule came from a failed test or ru
 | A follower joins in when a ballot comes | Each tried for 150 ms in every 2 s, and two that were out of phase refused each other for good. The old code had that too. A stuttering server gave 1,524 ms, probably for this reason. |
 | The usual share counts once, not twice | On crowded cores it is about 0.1 to 0.25, and the bar was then out of reach. This came with the last step, and was not timed apart. |
 | Only a voter that is late *now* has no say | A trace showed a follower's hiccup of a second earlier keeping a stuttering leader for 400 ms more. |
-| No planned handover while all are late | A trace of all starved had 47 elections, and every one was a handover by the controllers. |
+| No planned handover while all are late | In a trace of all starved, with 40 and 7 elections, each that we looked at was a handover by the controllers. |
 
-On virtual time, with 12 servers, latencies of up to 2 ms and three seeds, after the first step alone (before those rules):
+On virtual time, with 12 servers, latencies of up to 2 ms and three seeds, with the share alone, before those rules:
 
 | worst age, ms | before | after |
 | --- | --- | --- |
@@ -55,7 +55,7 @@ On virtual time, with 12 servers, latencies of up to 2 ms and three seeds, after
 
 A handover took ten hops and two waits for ticks, where a calm tick takes two hops. A new leader now logs its first entry at once, forwards as soon as that and the controllers' answer are in, and begins its first segment half a second back
 instead of asking for the frontier. With latencies of up to 10 ms and four seeds, a handover's worst age went from 75–90 to 71–80 ms, against a calm 70–81, and a pause's from 227–238 to 211–235. That is less than we expected.
-Most of a pause is the 100 ms of waiting to be sure.
+Most of a pause is the 100 ms of waiting to be sure. A process that has died is no longer waited for, since its port refuses its peers. That does nothing for a machine that has gone.
 
 ## The balancer
 
@@ -63,11 +63,11 @@ Most of a pause is the 100 ms of waiting to be sure.
 - **It moved 689 of 1,440 tablets that it had just placed.** One machine's six servers were marked while the table was made, and their partners got twice the replicas. A new table now ignores such marks, but for leaders.
 - **It kept telling an overloaded tablet's leader to hand over.** The successor could not catch up within the second allowed, and the tablet took no writes meanwhile. [Such an offer is now refused.](bursts.md)
 
-With the first step and these, 72 servers had an age p50 of 85 ms and a p99 of 177, with 12 elections a second (4f6c3a51 on a017dcf4). Those were other and calmer machines, and the watermark's path had changed too, so it does not show the gain by itself.
+With the first two rules and the balancer's first two changes, 72 servers had an age p50 of 85 ms and a p99 of 177, with 12 elections a second (4f6c3a51 on a017dcf4). Those were other and calmer machines, and the watermark's path had changed too, so it does not show the gain by itself.
 
 ## "When all are slow, nothing is elected"
 
-That holds where all become slow within 30 ms: twelve seeds had no election. If they begin within 400 ms, five seeds of twelve had one to three, with a worst age of 483 to 801 ms, against 423 to 547 for the seeds without.
+That holds where all become slow within 30 ms: twelve seeds had no election. If they begin within 400 ms, five seeds of twelve had one to three, with a worst age of 483 to 801 ms, against 423 to 553 for the seeds without.
 
 It cannot hold there. Until the second server is slow, the run is the same as one in which only the first is, and that one must be deposed within about 150 ms. The watch for silence, which 0.5 had, elects in those runs too.
 So the `@KnownBug` stays. Its servers now begin 133 ms apart, since with random onsets it passed on some seeds by luck.

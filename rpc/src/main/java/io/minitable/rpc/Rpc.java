@@ -41,6 +41,12 @@ public interface Rpc {
 
     default void readAllPromptly() {}
 
+    /**
+     * Tells the listener, on this loop, of each address that refuses a connection, as that of a process that has died does. It is only a
+     * hint, so an implementation may ignore it.
+     */
+    default void onRefusal(Consumer<String> listener) {}
+
     /** Names the controllers. They relay calls round a cut link to each other, and to nobody else. */
     default void nameControllers(Collection<String> addresses) {}
 

@@ -32,6 +32,7 @@ public final class VirtualNetwork {
     private int rememberedForEachMethod;
     private long bytesPerSecond = Long.MAX_VALUE;
     private boolean relays;
+    private boolean refusesForTheDead;
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
     private Consumer<Packet> observer = _ -> {};
@@ -75,6 +76,15 @@ public final class VirtualNetwork {
     /** Processes that start from now on route round cut links, as real ones do. Otherwise a cut stands for one with no way round. */
     public void allowRelays() {
         relays = true;
+    }
+
+    /** From now on a process that has died leaves its machine running, which refuses its peers' messages. Otherwise those are just lost. */
+    public void refuseForTheDead() {
+        refusesForTheDead = true;
+    }
+
+    boolean refuses(String from, String to) {
+        return refusesForTheDead && processAt(to) == null && !isCut(from, to);
     }
 
     public boolean hasRelays() {

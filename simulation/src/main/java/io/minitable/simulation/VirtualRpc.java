@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ final class VirtualRpc implements Rpc {
     private final Map<Long, Call> inFlight = new LinkedHashMap<>();
     private List<String> controllers = List.of();
     private long calls;
+
+    private final List<Consumer<String>> refusalListeners = new ArrayList<>();
 
     /** While sockets are read in turns, the requests that wait for the next. */
     private @Nullable List<Runnable> unread;
@@ -79,6 +82,14 @@ final class VirtualRpc implements Rpc {
     @Override
     public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {
         deliver(address, method, message, (_, _) -> {});
+        if (network.refuses(self(), address)) {
+            process.schedule(REFUSAL_DELAY, () -> refusalListeners.forEach(listener -> listener.accept(address)));
+        }
+    }
+
+    @Override
+    public void onRefusal(Consumer<String> listener) {
+        refusalListeners.add(listener);
     }
 
     @Override

@@ -61,6 +61,9 @@ public final class Simulation {
             settings.put("tablet.drain_bytes", Faults.any(List.of("64", "2kb", "1mb", "1mb"), random));
         }
         note("settings " + settings);
+        if (random.nextBoolean()) {
+            world.network().refuseForTheDead();
+        }
         if (random.nextInt(4) > 0) {
             world.network().allowRelays();
             world.network().tap(Simulation::checkRelay);

@@ -42,6 +42,15 @@ class StalledLeaderTest {
     }
 
     @Test
+    void aDeadProcessWhosePortRefusesIsNotWaitedFor() {
+        scene.network.refuseForTheDead();
+        scene.leader(7).crash();
+
+        assertThat(worstAgeMillis()).isLessThan(90);
+        scene.finish();
+    }
+
+    @Test
     void aWriteThatWaitsForItGoesToTheNewLeader() {
         scene.put(7);
         scene.leader(7).pause();

@@ -86,6 +86,7 @@ final class StallWatch {
                 .description(
                         "How late this node or its median peer is, from 0 to 1. From a half on, no leader is replaced for being late")
                 .register(surroundings.environment().meters());
+        surroundings.environment().rpc().onRefusal(this::suspectAt);
         watching = true;
         unsteadyUntilNanos = loop.nanoTime();
         stallsRecurUntilNanos = loop.nanoTime();
@@ -204,6 +205,18 @@ final class StallWatch {
             }
         }
         return untilNextNanos;
+    }
+
+    /** A process that has died need not be waited for. */
+    private void suspectAt(String address) {
+        for (NodeRef member : members.get()) {
+            if (watching
+                    && heard.containsKey(member.getId())
+                    && surroundings.outbox().current(member).getAddress().equals(address)
+                    && surroundings.contacts().suspect(member.getId())) {
+                onVerdict.accept(Event.SUSPECTED);
+            }
+        }
     }
 
     private long patienceNanos() {

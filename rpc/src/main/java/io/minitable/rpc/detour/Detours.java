@@ -269,6 +269,16 @@ public final class Detours {
         }
 
         @Override
+        public void onRefusal(Consumer<String> listener) {
+            rpc.onRefusal(address -> {
+                Peer peer = peers.get(address);
+                if (peer == null || peer.relay == null) {
+                    listener.accept(address);
+                }
+            });
+        }
+
+        @Override
         public void readWaitingSockets() {
             rpc.readWaitingSockets();
         }

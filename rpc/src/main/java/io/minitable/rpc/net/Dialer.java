@@ -22,12 +22,14 @@ final class Dialer {
     private final IoThread thread;
     private final ThreadLoop loop;
     private final @Nullable NodeTls tls;
+    private final Consumer<String> onRefusal;
     private final Map<String, OutboundConnection> connections = new HashMap<>();
 
     /** For {@link Urgency#OVERTAKING} requests. Only a caller that also sends a peer a stream of unhurried ones has one to it. */
     private final Map<String, OutboundConnection> bypasses = new HashMap<>();
 
-    Dialer(IoThread thread, ThreadLoop loop, @Nullable NodeTls tls) {
+    Dialer(IoThread thread, ThreadLoop loop, @Nullable NodeTls tls, Consumer<String> onRefusal) {
+        this.onRefusal = onRefusal;
         this.thread = thread;
         this.loop = loop;
         this.tls = tls;
@@ -88,7 +90,7 @@ final class Dialer {
                 .whenCompleteAsync(
                         (resolved, failure) -> {
                             if (failure == null && !resolved.isUnresolved()) {
-                                connect(connection, resolved);
+                                connect(connection, resolved, () -> onRefusal.accept(address));
                             } else {
                                 connection.close("there is no such host");
                             }
@@ -97,7 +99,7 @@ final class Dialer {
         return connection;
     }
 
-    private void connect(OutboundConnection connection, InetSocketAddress address) {
+    private void connect(OutboundConnection connection, InetSocketAddress address, Runnable onFailure) {
         new Bootstrap()
                 .group(thread)
                 .channel(Transport.BEST.socket())
@@ -107,6 +109,7 @@ final class Dialer {
                 .addListener(attempt -> {
                     if (!attempt.isSuccess()) {
                         connection.close(String.valueOf(attempt.cause().getMessage()));
+                        onFailure.run();
                     }
                 });
     }

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ final class Switchboard {
     private final ThreadLoop ioLoop;
     private final @Nullable Certificates certificates;
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> refusalListeners = new CopyOnWriteArrayList<>();
     private final Dialers live;
     private final Dialer bulk;
 
@@ -55,11 +57,11 @@ final class Switchboard {
         this.ioLoop = loops.apply(ioThread);
         this.certificates = certificates;
         NodeTls tls = certificates == null ? null : certificates.forNodeClient();
-        this.live = new Dialers(new Dialer(ioThread, ioLoop, tls), () -> {
+        this.live = new Dialers(new Dialer(ioThread, ioLoop, tls, this::noteRefusal), () -> {
             IoThread thread = newThread.get();
-            return new Dialer(thread, loops.apply(thread), tls);
+            return new Dialer(thread, loops.apply(thread), tls, this::noteRefusal);
         });
-        this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls);
+        this.bulk = new Dialer(bulkThread, loops.apply(bulkThread), tls, _ -> {});
 
         this.dropped = Counter.builder("minitable.rpc.dropped")
                 .description("One-way messages dropped because the peer was unreachable or far behind")
@@ -123,6 +125,10 @@ final class Switchboard {
         return message;
     }
 
+    private void noteRefusal(String address) {
+        refusalListeners.forEach(listener -> listener.accept(address));
+    }
+
     private Dialer dialer(Method<?, ?> method, String address) {
         return switch (method.lane()) {
             case LIVE, PROBE -> live.of(address);
@@ -162,6 +168,11 @@ final class Switchboard {
                     dropped.increment();
                 }
             });
+        }
+
+        @Override
+        public void onRefusal(Consumer<String> listener) {
+            refusalListeners.add(address -> loop.execute(() -> listener.accept(address)));
         }
 
         @Override

@@ -190,6 +190,23 @@ class ProcessEnvironmentTest {
     }
 
     @Test
+    void aCallerIsToldOfAPeerThatNoLongerListens() {
+        List<String> refused = new CopyOnWriteArrayList<>();
+        var told = new CompletableFuture<String>();
+        caller.rpc().onRefusal(refused::add);
+        caller.rpc().onRefusal(told::complete);
+        server.rpc().serve(ECHO, CompletableFuture::completedFuture);
+        Futures.await(caller.rpc().call(address, ECHO, ofSize(1), PATIENCE));
+        assertThat(refused).isEmpty();
+
+        server.close();
+        server = newProcess();
+        caller.loop().every(Duration.ofMillis(10), () -> caller.rpc().send(address, TELL, ofSize(1)));
+
+        assertThat(told).succeedsWithin(PATIENCE).isEqualTo(address);
+    }
+
+    @Test
     void aCallerRefusesAPeerWithWhichItSharesNoClusterVersion() throws IOException {
         ByteBuf hello = Unpooled.buffer(100);
         Frame.write(
