@@ -154,3 +154,8 @@ It took 120 core-hours.
 3. **Sending,** which is three times a shard's work. A round trip of 2.2 ms takes 10 to 13 between loops that share their cores with the host.
 4. **New panels in the slowest 1%:** distinct counts by week, the pivot and the drivers' join, in 4.5 rounds. Their shards compute for a third of the wait.
 5. **The first minute,** with cold code and files.
+
+## The third run's question
+
+Panels now begin at an [offered watermark](watermark-offers.md), ticks are quicker, and the collector keeps to a small heap. On one machine none of that meets uneven hosts or twenty real shards.
+What do they gain at full size, with the old and the new code on the same 28 machines, and what is left when a server dies while a rate is added?
