@@ -12,4 +12,3 @@
 package io.minitable.control.keeper;
 
 import org.jspecify.annotations.NullMarked;
-

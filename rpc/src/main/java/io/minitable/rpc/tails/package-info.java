@@ -9,4 +9,3 @@
 package io.minitable.rpc.tails;
 
 import org.jspecify.annotations.NullMarked;
-
