@@ -271,7 +271,7 @@ public final class ControlClient {
         return change(CatalogChange.newBuilder().setAlterTable(alteration));
     }
 
-    private AlterTable.Builder alteration(Catalog.Table table, TableSchema after) {
+    public static AlterTable.Builder alteration(Catalog.Table table, TableSchema after) {
         return AlterTable.newBuilder()
                 .setTable(table.name())
                 .setTableId(table.id())

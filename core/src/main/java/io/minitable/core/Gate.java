@@ -46,6 +46,16 @@ public enum Gate {
 
     /** Tables that keep another's sample as it was at past times. */
     HISTORY(6),
+
+    /** {@code ALTER TABLE ... ADD PRIMARY KEY}. */
+    ADDED_KEYS(6),
+
+    /** Views under a temporary name. */
+    TEMPORARY_VIEWS(6),
+
+    /** Tablets report their reads. */
+    READ_RATES(6),
+
     /** Adding the sources that a view of release 0.4 lacks. */
     MIGRATED_VIEWS(6);
 

@@ -72,6 +72,7 @@ public final class TabletRole implements Role {
     private final Cluster cluster;
     private final StoreKeeper keeper;
     private final Replicas replicas;
+    private final Loads loads;
     private final ReplicationHost<List<WriteResult>> host;
     private final Abandonments abandonments;
     private final Recollections recollections;
@@ -97,6 +98,7 @@ public final class TabletRole implements Role {
         clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster, keeper, settings);
+        loads = new Loads(environment, cluster, replicas, keeper.store(), settings.mergeBytes());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         ticker = new Ticker(environment.loop(), cluster, replicas, host, settings);
         host.watchForStalls();
@@ -128,7 +130,12 @@ public final class TabletRole implements Role {
         BackupService.start(environment, cluster, role.tablets());
         cluster.holdDrainWhile(role.replicas.pins()::holdsDrain);
         role.serveTails();
-        TabletQueryService.start(environment, role.tablets(), workers, role.keeper::readsHang);
+        TabletQueryService.start(
+                environment,
+                role.tablets(),
+                workers,
+                role.keeper::readsHang,
+                tabletId -> role.loads.recordReads(tabletId, 1));
         return role;
     }
 
@@ -156,9 +163,8 @@ public final class TabletRole implements Role {
     }
 
     private void serve(Cluster cluster, TabletSettings settings, DefaultEngine engine, Filters filters) {
-        Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
         new WriteService(environment, cluster, replicas, loads, engine, this::isDiskFull, settings).serve();
-        new ReadService(environment, cluster, replicas).serve();
+        new ReadService(environment, cluster, replicas, loads).serve();
         var sweeper = new Sweeper(environment);
         new DeleteService(environment, cluster, replicas, sweeper, filters).serve();
         ticker.afterTick(new Expirer(environment, cluster, replicas, sweeper)::check);

@@ -34,6 +34,10 @@ final class Postgres implements AutoCloseable {
         return Files.isExecutable(PROGRAMS.resolve("postgres"));
     }
 
+    int port() {
+        return server.port();
+    }
+
     Connection connect() throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres", "postgres", "");

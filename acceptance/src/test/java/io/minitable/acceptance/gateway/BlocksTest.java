@@ -265,8 +265,7 @@ class BlocksTest {
                 "UPDATE %s SET n = n + 1 WHERE id = 3 AND _commit_ts > 0",
                 "DELETE FROM %1$s WHERE id = 1; DELETE FROM %1$s WHERE id = 3 AND _commit_ts = 1",
                 "DELETE FROM %s WHERE id = 3 AND _commit_ts = 1",
-                "INSERT INTO %s VALUES (4, 40) RETURNING _commit_ts",
-                "ALTER TABLE %s ADD COLUMN more integer")) {
+                "INSERT INTO %s VALUES (4, 40) RETURNING _commit_ts")) {
             load("INSERT INTO %s VALUES (3, 30)");
             loader.refuses("0A000", named(reader));
             loader.connection().rollback();

@@ -41,12 +41,10 @@ class EvolvingSinkTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "INSERT INTO evolving VALUES (1); ALTER TABLE evolving ADD note text",
                 "ALTER TABLE evolving ADD note text; INSERT INTO evolving VALUES (1)",
-                "ALTER TABLE evolving ADD note text; SELECT * FROM evolving",
-                "ALTER TABLE evolving RENAME id TO k"
+                "ALTER TABLE evolving ADD note text; SELECT * FROM evolving"
             })
-    void itCanDoNothingBesides(String block) throws SQLException {
+    void itCannotUseTheTableAfterwards(String block) throws SQLException {
         try (Sql sql = loader()) {
             sql.refuses("0A000", "BEGIN; " + block);
         }
@@ -133,7 +131,7 @@ class EvolvingSinkTest {
     @Test
     void aBlockThatHasFailedAddsNothing() throws SQLException {
         try (Sql sql = loader()) {
-            sql.refuses("0A000", "BEGIN; ALTER TABLE evolving ADD note text; SELECT 1");
+            sql.refuses("0A000", "BEGIN; ALTER TABLE evolving ADD note text; SELECT 1 FROM evolving");
             sql.run("COMMIT; BEGIN; COMMIT");
 
             sql.refuses("42703", "SELECT note FROM evolving");

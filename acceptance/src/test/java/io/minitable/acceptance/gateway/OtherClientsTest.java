@@ -85,6 +85,32 @@ class OtherClientsTest {
         assertThat(run("node", SCRIPTS.resolve("use_node_pg.js").toString())).endsWith("passed\n");
     }
 
+    @Test
+    void pgbenchInitializesAndKeepsItsBalances() throws Exception {
+        String pgbench = TOOLS.resolve("clients/bin/pgbench").toString();
+        var _ = run(pgbench, "--initialize");
+        assertThat(run(pgbench, "--client=2", "--transactions=10", "--max-tries=1000"))
+                .contains("processed: 20/20");
+
+        assertThat(TestCluster.shared().query("""
+                        SELECT sum(abalance) FROM pgbench_accounts WHERE abalance <> 0 UNION SELECT sum(tbalance) FROM pgbench_tellers
+                        UNION SELECT sum(bbalance) FROM pgbench_branches UNION SELECT sum(delta) FROM pgbench_history""")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"use_alembic.py", "use_ibis.py"})
+    void alembicMigratesAndIbisQueries(String script) throws Exception {
+        Path python = TOOLS.resolve("applications/bin/python");
+        assumeTrue(Files.exists(python), "run .ci/install-applications first");
+        assertThat(run(python.toString(), SCRIPTS.resolve(script).toString())).endsWith("passed\n");
+    }
+
+    @Test
+    void dbplyrComputesIntoATemporaryTable() throws Exception {
+        assumeTrue(Files.exists(Path.of("/usr/lib/R/site-library/RPostgreSQL")), "run .ci/install-applications first");
+        assertThat(run("Rscript", SCRIPTS.resolve("use_dbplyr.R").toString())).endsWith("passed\n");
+    }
+
     private String psql(String command) throws IOException, InterruptedException {
         return run(TOOLS.resolve("clients/bin/psql").toString(), "--no-psqlrc", "--command", command);
     }

@@ -53,7 +53,7 @@ class WritesTest {
         sql.refuses("22012", "INSERT INTO w_errors (id) VALUES (5); COMMIT; SELECT 1 / 0");
         assertThat(sql.run("UPDATE w_errors SET name = NULL WHERE id = 99")).isZero();
         sql.refuses("23502", "UPDATE w_errors SET name = NULL WHERE id = 1");
-        sql.refuses("0A000", "UPDATE w_errors SET id = 9 WHERE id = 1");
+        sql.refuses("0A000", "INSERT INTO w_errors VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 9");
         sql.refuses("22001", "UPDATE w_errors SET name = repeat('y', id)");
         assertThat(sql.rows("SELECT * FROM w_errors ORDER BY id")).isEqualTo("1|x 5|x");
     }

@@ -7,6 +7,7 @@ import io.minitable.control.state.Restores;
 import io.minitable.control.state.SplitKeys;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
@@ -90,20 +91,23 @@ final class CatalogOperations {
         if (change.hasAlterSettings()) {
             return alterSettings(command);
         }
+        if ((change.hasAddColumn() || change.hasAlterTable()) && !nodes.hasHeardEveryone()) {
+            // A node may yet remind this leader of the table.
+            throw term.tryAgain();
+        }
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
             var _ = Messages.column(change.getAddColumn().getColumn());
             requireWitnesses(
                     requestId,
-                    change.getAddColumn().getTable(),
+                    term.state().catalog().requireTable(change.getAddColumn().getTable()),
                     List.of(change.getAddColumn().getColumn()));
         }
         if (change.hasAlterTable()) {
-            var _ = Messages.schema(change.getAlterTable().getAfter());
-            List<ColumnDescriptor> added = change.getAlterTable().getAfter().getColumnsList().stream()
-                    .skip(change.getAlterTable().getBefore().getColumnsCount())
-                    .toList();
-            requireWitnesses(requestId, change.getAlterTable().getTable(), added);
+            requireWitnesses(
+                    requestId,
+                    term.state().catalog().requireTable(change.getAlterTable().getTable()),
+                    addedBy(change.getAlterTable()));
         }
         requireNoStaleUse(requestId, change);
         if (change.hasBlock()) {
@@ -150,6 +154,15 @@ final class CatalogOperations {
     private CompletableFuture<Operation> behindFences(
             long requestId, CatalogChange block, LongFunction<CompletableFuture<Operation>> then) {
         BlockChanges.requireOpen(block.getBlock(), term.state().catalog());
+        for (CatalogChange step : block.getBlock().getStepsList()) {
+            if (step.hasAlterTable()) {
+                List<ColumnDescriptor> added = addedBy(step.getAlterTable());
+                term.state()
+                        .catalog()
+                        .table(step.getAlterTable().getTableId())
+                        .ifPresent(stored -> requireWitnesses(Fences.waiterOf(requestId, block), stored, added));
+            }
+        }
         return fences.behindFences(requestId, block, then);
     }
 
@@ -295,11 +308,18 @@ final class CatalogOperations {
         }
     }
 
-    private void requireWitnesses(long requestId, String name, List<ColumnDescriptor> added) {
+    /** Fails if the new columns cannot be decoded. */
+    private static List<ColumnDescriptor> addedBy(AlterTable alter) {
+        var _ = Messages.schema(alter.getAfter());
+        return alter.getAfter().getColumnsList().stream()
+                .skip(alter.getBefore().getColumnsCount())
+                .toList();
+    }
+
+    private void requireWitnesses(long requestId, Catalog.Table table, List<ColumnDescriptor> added) {
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
-        Catalog.Table table = term.state().catalog().requireTable(name);
         if (!term.witnesses()
                 .allowAltering(term.directory().table(table.id()).orElseThrow(), !added.isEmpty(), nodes::isUp)) {
             throw term.tryAgain();

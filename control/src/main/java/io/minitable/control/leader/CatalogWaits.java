@@ -90,7 +90,8 @@ final class CatalogWaits {
             // No other gateway can spell the name of a hidden table.
             return BlockChanges.stepsOf(change).stream()
                     .anyMatch(step -> step.hasRename()
-                            && !TemporaryName.is(step.getRename().getName()));
+                            ? !TemporaryName.is(step.getRename().getName())
+                            : step.getAlterTable().getTableId() != 0 && freesName(step));
         }
         List<ColumnDescriptor> before = change.getAlterTable().getBefore().getColumnsList();
         List<ColumnDescriptor> after = change.getAlterTable().getAfter().getColumnsList();
@@ -222,7 +223,8 @@ final class CatalogWaits {
         if (table.isEmpty()) {
             return Operation.done();
         }
-        long version = alteredVersions.of(requestId, table.get().descriptor()::getAlteredVersion);
+        long version =
+                alteredVersions.of(requestId + table.get().id(), table.get().descriptor()::getAlteredVersion);
         boolean bindsWrites = bindsOlderWriters(change) || mayEndExpiry(change);
         TableTablets listed = term.directory().table(table.get().id()).orElseThrow();
         Optional<String> obstacle = listed.tablets().stream()
@@ -286,7 +288,10 @@ final class CatalogWaits {
                                 .map(Catalog.Table::id))
                 .map(tableId -> awaitTablets(requestId, change, tableId))
                 .toList();
-        return ofTables.stream()
+        Stream<OperationResponse> ofAltered = change.getBlock().getStepsList().stream()
+                .filter(CatalogChange::hasAlterTable)
+                .map(step -> awaitTabletServers(requestId, step));
+        return Stream.concat(ofTables.stream(), ofAltered)
                 .min(Comparator.comparing(OperationResponse::getDone)
                         .thenComparing(response -> response.getDetail().isEmpty()))
                 .orElseGet(Operation::done);

@@ -1,11 +1,11 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.BlockChanges;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
-import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.FenceIds;
 import io.minitable.protocol.FenceTabletRequest;
@@ -65,17 +65,11 @@ final class Fences {
             case DROP_TABLE -> change.getDropTable();
             case DROP_TABLE_AND_VIEWS -> change.getDropTableAndViews();
             case ALTER_TABLE ->
-                countDropped(change.getAlterTable().getAfter().getColumnsList())
-                                > countDropped(
-                                        change.getAlterTable().getBefore().getColumnsList())
+                BlockChanges.dropsColumn(change.getAlterTable())
                         ? change.getAlterTable().getTable()
                         : "";
             default -> "";
         };
-    }
-
-    private static long countDropped(List<ColumnDescriptor> columns) {
-        return columns.stream().filter(ColumnDescriptor::getDropped).count();
     }
 
     /** What the requests for the change wait under. A block prepares and decides its commit with two of them. */
@@ -111,6 +105,15 @@ final class Fences {
                             needed.stream().map(fence -> fence.sounding.done()).toList())
                     .thenRun(() -> needed.forEach(Fence::raise));
             return Operation.of(() -> await(waiterId, needed));
+        }
+        if (change.getBlock().hasCopiedAt()
+                && needed.stream()
+                        .anyMatch(fence -> fence.changedAt > change.getBlock().getCopiedAt())) {
+            needed.forEach(fence -> fence.askedNanos.remove(waiterId));
+            review();
+            throw SqlState.OBJECT_IN_USE.error(
+                    "the table was written to while its rows were being copied",
+                    "Nothing was changed. Pause its writers and its expiry, and run the statement again.");
         }
         needed.forEach(fence -> fence.proposals++);
         return propose.apply(
@@ -214,6 +217,9 @@ final class Fences {
         /** The highest time at which a tablet has raised it, if it stops reads. */
         long fencedAt;
 
+        /** Likewise, the highest at which a row has changed. */
+        long changedAt;
+
         Fence(Purpose purpose, TableTablets table) {
             this.purpose = purpose;
             abandonedTablets = table.abandonedIds().size();
@@ -257,6 +263,7 @@ final class Fences {
                     .thenApply(answer -> answer.filter(TabletAdminResponse::hasTablet)
                             .map(fenced -> {
                                 fencedAt = Math.max(fencedAt, fenced.getFencedAt());
+                                changedAt = Math.max(changedAt, fenced.getChangedAt());
                                 return fenced.getTablet();
                             }));
         }

@@ -95,6 +95,7 @@ final class Listings {
                 .setRoute(tablets.route(table, tablet))
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
+                .setReadsPerSecond(report.getReadsPerSecond())
                 .setPinned(table.isPinned(TableTablets.startOf(tablet)))
                 .setState(state);
         // One that is ready has no trouble and needs no remedy, and finding that out again would be most of the work.

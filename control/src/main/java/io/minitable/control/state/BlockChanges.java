@@ -1,10 +1,14 @@
 package io.minitable.control.state;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.CatalogChangeOrBuilder;
+import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DecidedCommit;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.EnumSet;
 import java.util.List;
@@ -24,6 +28,7 @@ public final class BlockChanges {
             CatalogChange.ChangeCase.DROP_TABLE_AND_VIEWS,
             CatalogChange.ChangeCase.TRUNCATE_TABLE,
             CatalogChange.ChangeCase.RENAME,
+            CatalogChange.ChangeCase.ALTER_TABLE,
             CatalogChange.ChangeCase.CREATE_VIEW,
             CatalogChange.ChangeCase.DROP_VIEWS);
 
@@ -40,6 +45,21 @@ public final class BlockChanges {
     /** The steps of a block, or else the change itself. */
     public static List<CatalogChange> stepsOf(CatalogChange change) {
         return change.hasBlock() ? change.getBlock().getStepsList() : List.of(change);
+    }
+
+    /** Whether the step drops a column of a table that others may be writing to. One that the block has made or emptied has no id yet. */
+    public static boolean dropsStoredColumn(CatalogChangeOrBuilder step) {
+        return step.getAlterTable().getTableId() != 0 && dropsColumn(step.getAlterTable());
+    }
+
+    public static boolean dropsColumn(AlterTable alter) {
+        return countDropped(alter.getAfter()) > countDropped(alter.getBefore());
+    }
+
+    private static long countDropped(SchemaDescriptor schema) {
+        return schema.getColumnsList().stream()
+                .filter(ColumnDescriptor::getDropped)
+                .count();
     }
 
     /** Fails with 40001 if a table is no longer as the block saw it, and with 57014 if its commit has been aborted. */
@@ -69,7 +89,11 @@ public final class BlockChanges {
         takeSteps(command, trial, withoutTablets(store.catalog()));
         Set<Long> fenced = Set.copyOf(command.getChange().getBlock().getErasedIdsList());
         for (Catalog.Table table : store.catalog().tables()) {
-            if (trial.catalog().table(table.id()).isEmpty() && !fenced.contains(table.id())) {
+            boolean losesData = trial.catalog().table(table.id()).isEmpty()
+                    || stepsOf(command.getChange()).stream()
+                            .anyMatch(step -> dropsStoredColumn(step)
+                                    && step.getAlterTable().getTableId() == table.id());
+            if (losesData && !fenced.contains(table.id())) {
                 throw SqlState.SERIALIZATION_FAILURE.error(
                         "\"" + table.name() + "\" is not the table that the block has dropped or truncated",
                         "Run the transaction again.");

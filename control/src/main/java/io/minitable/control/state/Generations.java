@@ -55,6 +55,16 @@ final class Generations {
         return table;
     }
 
+    /** A successor that has a primary key in its place lacks that column. */
+    private void requireNoViewOfHiddenKey(TableDescriptor old, TableDescriptor successor) {
+        List<Integer> key = old.getSchema().getKeyColumnsList();
+        if (!key.equals(successor.getSchema().getKeyColumnsList())) {
+            Views.requireUnread(
+                    "the hidden key of table " + old.getName(),
+                    store.catalog().views().readersOf(old.getName(), key.getFirst()));
+        }
+    }
+
     /**
      * The old table's watermark has not passed the time of the proposal, and no read of the successor's samples is from before that. So the
      * name's watermark does not go back.
@@ -69,7 +79,11 @@ final class Generations {
                         "the new rows of \"" + old.getName() + "\" were dropped, or one of their tablets was forced",
                         "Try again."));
         if (command.getChange().hasTruncateTable()) {
+            requireNoViewOfHiddenKey(old, successor);
             successor = SampleBands.withSamplesOf(successor, old, store::nextId);
+            successor = old.hasOwner()
+                    ? successor.toBuilder().setOwner(old.getOwner()).build()
+                    : successor;
         } else {
             Views.requireUnread(
                     "table " + old.getName(), store.catalog().views().readersOf(old.getName()));

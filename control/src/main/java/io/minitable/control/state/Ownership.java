@@ -43,11 +43,14 @@ public record Ownership(Catalog catalog, Owner user) {
         }
     }
 
-    /** A name that means nothing passes. */
+    /** A name that means nothing passes. So does a temporary view: anybody may make one, and it must not stop an owner's CASCADE. */
     public void requireOwned(String name) {
         Optional<Owner> owner = catalog.table(name)
                 .map(table -> table.descriptor().getOwner())
-                .or(() -> catalog.views().named(name).map(ViewDescriptor::getOwner));
+                .or(() -> catalog.views()
+                        .named(name)
+                        .filter(_ -> !TemporaryName.is(name))
+                        .map(ViewDescriptor::getOwner));
         if (!owner.orElse(user).equals(user)) {
             throw SqlState.INSUFFICIENT_PRIVILEGE.error(
                     "permission denied: must be owner of \"" + name + "\"",

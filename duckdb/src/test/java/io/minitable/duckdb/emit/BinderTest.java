@@ -80,7 +80,7 @@ class BinderTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-      update t set id = id + 1;                                      0A000
+      insert into t (id) values (1) on conflict (id) do update set id = 2; 0A000
       update t set _commit_ts = 1;                                   0A000
       update t set price = name;                                     42804
       update t set price = sum(price);                               42803

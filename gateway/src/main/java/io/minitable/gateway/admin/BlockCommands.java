@@ -1,35 +1,41 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
-import io.minitable.core.MinitableException;
+import io.minitable.control.state.BlockChanges;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.syntax.Errors;
 import java.util.List;
+import java.util.Optional;
 
 /** One change to a table or a view in a block. It is checked now, and goes to the controllers at the commit. */
 final class BlockCommands {
     private final StatementContext context;
     private final HeldDefinitions held;
-    private final Catalog catalog;
+    private final Catalog stored;
 
     BlockCommands(StatementContext context) {
         this.context = context;
         this.held = context.held().definitions();
-        this.catalog = context.confirmedCatalog();
+        this.stored = context.services().controllers().confirmedCatalog(context.cancellation());
         context.markHeld();
+    }
+
+    /** With the changes that have been held so far. */
+    private Catalog catalog() {
+        return held.applyTo(stored);
     }
 
     void create(CreateTable creation, boolean ifNotExists) {
         String name = creation.getName();
-        if (!catalog.hasRelation(name)) {
+        if (!catalog().hasRelation(name)) {
             hold(CatalogChange.newBuilder().setCreateTable(creation));
-            held.noteCalls(creation, CallingDefault.callsOf(creation, context.namespace()));
         } else {
             refuseOrSkip(context, name, ifNotExists);
         }
@@ -44,40 +50,52 @@ final class BlockCommands {
     }
 
     /** The commit fails if the table has changed meanwhile, or a function that one of its defaults calls. */
-    void addColumns(Catalog.Table table, TableSchema after) {
-        CreateTable like = ControlClient.creation(table.name(), after, List.of(), List.of());
-        List<String> calls = CallingDefault.callsOf(like, context.namespace());
-        context.session().transaction().holdAlteration(commit -> {
-            Catalog now = commit.confirmedCatalog();
-            var names = new SessionNamespace(commit.services(), commit.session(), now, commit.cancellation());
-            if (TableChange.idByName(now, table.name(), table.schema()) != table.id()
-                    || !CallingDefault.callsOf(like, names).equals(calls)) {
-                throw TableChange.changedMeanwhile(table.name());
-            }
-            var rights = new Rights(commit);
-            try {
-                new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after)
-                        .checkAndAlter(rights.controllers(), List.of());
-            } catch (MinitableException refusal) {
-                boolean hasLostRace = refusal.is(SqlState.NOT_IN_PREREQUISITE_STATE)
-                        && TableChange.idByName(commit.newestCatalog(), table.name(), table.schema()) != table.id();
-                throw hasLostRace ? TableChange.changedMeanwhile(table.name()) : refusal;
-            }
+    void alter(Catalog.Table table, TableSchema after, List<Integer> cascading) {
+        if (remake(table, after)) {
+            return;
+        }
+
+        boolean isStored = !HeldDefinitions.isHeld(table.id());
+        CatalogChange.Builder change = CatalogChange.newBuilder()
+                .setAlterTable(ControlClient.alteration(table, after)
+                        .setTableId(isStored ? table.id() : 0)
+                        .addAllCascadingColumns(cascading));
+        if (BlockChanges.dropsStoredColumn(change) && context.held().hasRowsOf(table.id())) {
+            throw Errors.unsupported(
+                    "dropping a column of a table to which the transaction block has written", "Commit first.");
+        }
+        hold(change);
+    }
+
+    /** Makes a table anew with other columns, if it is the block's own and has neither rows nor views yet. Says whether it did. */
+    boolean remake(Catalog.Table table, TableSchema after) {
+        Optional<CreateTable> creation = held.creationOf(table.id())
+                .filter(_ -> !context.held().hasRowsOf(table.id())
+                        && catalog().views().readersOf(table.name()).isEmpty());
+        creation.ifPresent(first -> {
+            hold(CatalogChange.newBuilder().setDropTable(table.name()));
+            hold(CatalogChange.newBuilder()
+                    .setCreateTable(first.toBuilder().setName(table.name()).setSchema(Messages.of(after))));
         });
+        return creation.isPresent();
     }
 
     void truncate(String name) {
         hold(CatalogChange.newBuilder()
-                .setTruncateTable(catalog.requireTable(name).requireNoHistory().name()));
+                .setTruncateTable(
+                        catalog().requireTable(name).requireNoHistory().name()));
     }
 
     /** Views that are made over the table later fail the commit, unless some were dropped with it. */
     void drop(String name, boolean ifExists, boolean cascade) {
-        if (ifExists && !catalog.hasRelation(name)) {
+        if (ifExists && !catalog().hasRelation(name)) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");
         } else if (cascade
-                && (!catalog.views().readersOf(name).isEmpty()
-                        || catalog.table(name).filter(Catalog.Table::isHistory).isPresent())) {
+                && (!catalog().views().readersOf(name).isEmpty()
+                        || catalog()
+                                .table(name)
+                                .filter(Catalog.Table::isHistory)
+                                .isPresent())) {
             hold(CatalogChange.newBuilder().setDropTableAndViews(name));
         } else {
             hold(CatalogChange.newBuilder().setDropTable(name));
@@ -85,6 +103,8 @@ final class BlockCommands {
     }
 
     void hold(CatalogChange.Builder change) {
-        held.add(change.build(), catalog, context.session().asOwner());
+        CatalogChange step = change.build();
+        held.add(step, catalog(), context.session().asOwner());
+        held.noteCalls(step, CallingDefault.callsOf(step, context.namespace()));
     }
 }

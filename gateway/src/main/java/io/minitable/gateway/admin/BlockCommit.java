@@ -1,8 +1,11 @@
 package io.minitable.gateway.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.HeldBlock;
@@ -11,7 +14,7 @@ import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldDefinitions.Step;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldCommit;
-import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -21,8 +24,10 @@ import io.minitable.sql.tree.Table;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -81,18 +86,16 @@ public final class BlockCommit {
                     });
         }
         requireSameCalls(now);
-        context.session().temporaries().requireRoomFor(definitions.tableNames());
+        context.session().temporaries().requireRoomFor(definitions.relationNames());
         return now;
     }
 
     private void requireSameCalls(Catalog now) {
         var names = new SessionNamespace(context.services(), context.session(), now, context.cancellation());
         for (Step step : steps) {
-            CreateTable creation = step.change().getCreateTable();
-            if (step.change().hasCreateTable()
-                    && !CallingDefault.callsOf(creation, names).equals(definitions.callsOf(creation))) {
+            if (!CallingDefault.callsOf(step.change(), names).equals(definitions.callsOf(step.change()))) {
                 throw SqlState.SERIALIZATION_FAILURE.error(
-                        "a function that a default of \"" + creation.getName()
+                        "a function that a default of \"" + step.name()
                                 + "\" calls was dropped or overloaded while this block was open",
                         "Run the transaction again.");
             }
@@ -103,6 +106,10 @@ public final class BlockCommit {
         boolean isOneCommand = due.isEmpty() && steps.size() == 1;
         // Only an atomic commit gives a reload's rows a time that no watermark has passed without them.
         boolean isReload = !due.isEmpty() && steps.stream().anyMatch(Step::erases);
+        if (isOneCommand && steps.getFirst().change().hasAlterTable()) {
+            alterAlone(steps.getFirst().change().getAlterTable(), now);
+            return 0;
+        }
         boolean mayGoRowByRow =
                 (isOneCommand || !context.session().transaction().commitsAtomically())
                         && !(isReload && hasAtomicCommits())
@@ -113,6 +120,43 @@ public final class BlockCommit {
         RowByRowCommit.run(
                 context, TableChange.of(steps, now, context), due.stream().findFirst());
         return 0;
+    }
+
+    /** As outside a block, so that it may check the table's keys, and needs no upgrade. */
+    private void alterAlone(AlterTable alter, Catalog now) {
+        String name = alter.getTable();
+        TableSchema before = Messages.schema(alter.getBefore());
+        long id = TableChange.idByName(now, name, before);
+        var rights = new Rights(context);
+        try {
+            new OldKeys(context, now.requireTable(rights.requireOwned(name)), Messages.schema(alter.getAfter()))
+                    .checkAndAlter(rights.controllers(), alter.getCascadingColumnsList());
+        } catch (MinitableException refusal) {
+            boolean hasLostRace = refusal.is(SqlState.NOT_IN_PREREQUISITE_STATE)
+                    && TableChange.idByName(context.newestCatalog(), name, before) != id;
+            throw hasLostRace ? TableChange.changedMeanwhile(name) : refusal;
+        }
+    }
+
+    /** The controllers compare a stored table with what the commit has seen of it, and this compares that with what the block has. */
+    private void requireAlterable(Catalog now) {
+        Set<Long> compared = new HashSet<>();
+        for (Step step : steps) {
+            if (step.change().hasAlterTable()) {
+                AlterTable alter = step.change().getAlterTable();
+                TableSchema before = Messages.schema(alter.getBefore());
+                long storedId = definitions.storedIdOf(step.tableId());
+                if (storedId != 0 && compared.add(storedId)) {
+                    long _ = TableChange.idByName(now, requireNonNull(formerNames.get(storedId)), before);
+                }
+                if (!OldKeys.doubtful(before, Messages.schema(alter.getAfter())).isEmpty()) {
+                    throw Errors.unsupported(
+                            "adding a generated column that needs a scan of \"" + step.name()
+                                    + "\", beside other changes in its block",
+                            "Nothing was written. Commit it by itself.");
+                }
+            }
+        }
     }
 
     private boolean hasAtomicCommits() {
@@ -130,6 +174,7 @@ public final class BlockCommit {
                     context, due.stream().map(HeldCommit.Target::of).toList(), null);
         }
         requireNoRowsBesideSwap(now);
+        requireAlterable(now);
         try (var hidden = new HiddenTables(context)) {
             var commit = new DefinitionsCommit(context, definitions, due, hidden);
             commit.prepare(now);

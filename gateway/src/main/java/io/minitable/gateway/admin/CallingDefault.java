@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
-import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -39,9 +40,13 @@ record CallingDefault(Catalog.Table table, Column column, List<String> functions
                         .map(column -> new CallingDefault(table, column, calls(column, namespace, Optional.empty()))));
     }
 
-    /** The functions that the defaults of a table call, once it is made. */
-    static List<String> callsOf(CreateTable creation, Namespace namespace) {
-        return Messages.schema(creation.getSchema()).columns().stream()
+    /** The functions that the defaults of a table call, once this change has made or altered it. Other changes have none. */
+    static List<String> callsOf(CatalogChange change, Namespace namespace) {
+        SchemaDescriptor schema = change.hasCreateTable()
+                ? change.getCreateTable().getSchema()
+                : change.getAlterTable().getAfter();
+        return schema.getColumnsList().stream()
+                .map(Messages::column)
                 .filter(column -> column.defaultSql() != null)
                 .flatMap(column -> calls(column, namespace, Optional.empty()).stream())
                 .toList();

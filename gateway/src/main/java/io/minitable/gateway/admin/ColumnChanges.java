@@ -75,6 +75,8 @@ final class ColumnChanges {
                 drop.ifExists() && !schema.hasColumn(drop.column())
                         ? skip(schema, drop.column(), "does not exist")
                         : drop(schema, drop);
+            case Statement.AddPrimaryKey _ ->
+                throw Errors.unsupported("ADD PRIMARY KEY beside other actions", "Give it an ALTER TABLE of its own.");
             case Statement.SetOptions set ->
                 TableOptions.set(schema, set.options(), context.namespace().clusterVersion());
             case Statement.ResetOptions reset -> TableOptions.reset(schema, reset.names());

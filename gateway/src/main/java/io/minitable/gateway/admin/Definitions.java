@@ -2,6 +2,7 @@ package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
 import io.minitable.core.ArrayText;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.Gate;
 import io.minitable.core.Key;
@@ -11,6 +12,7 @@ import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.CreateView;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -67,7 +70,7 @@ public final class Definitions {
                         .ifPresent(name -> tables.alter(alter, name));
                 yield alter.alterations().stream().allMatch(Statement.AddColumn.class::isInstance)
                         ? tables.holdable("ALTER TABLE", action)
-                        : tables.command("ALTER TABLE", action);
+                        : tables.holdableOnceUpgraded("ALTER TABLE", action);
             }
             case Statement.Rename rename ->
                 tables.holdableOnceUpgraded(
@@ -283,6 +286,12 @@ public final class Definitions {
         context.repeatOnlyIn(later -> later.table(name).stream()
                 .allMatch(named ->
                         named.descriptor().getOrdinal() == table.descriptor().getOrdinal()));
+        if (alter.alterations().size() == 1
+                && alter.alterations().getFirst() instanceof Statement.AddPrimaryKey(List<String> key)) {
+            new AddedKey(context, table, key).add();
+            return;
+        }
+
         var changes = new ColumnChanges(context);
         List<Integer> cascading = new ArrayList<>();
         List<String> readers = new ArrayList<>();
@@ -294,10 +303,11 @@ public final class Definitions {
             schema = changes.apply(schema, alteration);
         }
         if (context.isInBlock()) {
-            new BlockCommands(context).addColumns(table, schema);
-            return;
+            catalog.views().withReaders(readers).forEach(rights::requireOwned);
+            new BlockCommands(context).alter(table, changes.finish(schema), cascading);
+        } else {
+            new OldKeys(context, table, changes.finish(schema)).checkAndAlter(controllers, cascading);
         }
-        new OldKeys(context, table, changes.finish(schema)).checkAndAlter(controllers, cascading);
         noteCascade(catalog.views().withReaders(readers), List.of());
     }
 
@@ -323,23 +333,54 @@ public final class Definitions {
     }
 
     private void createView(Statement.CreateView create) {
-        rights.requireMayCreate(
-                StatementContext.userTable(context.session().searchPath().toCreate(create.view())));
-        ViewDescriptor view = ViewBinder.bind(create, context.namespace());
-        for (ViewDescriptor.Source source : view.getSourcesList()) {
-            if (source.getWrittenName().equals(Name.TEMPORARY + "." + source.getName())
-                    || (source.getWrittenName().equals(source.getName())
-                            && context.findInCatalog(Name.of(source.getName()))
-                                    .filter(TemporaryName::is)
-                                    .isPresent())) {
-                throw Errors.unsupported("a view over the temporary table \"" + source.getName() + "\"");
-            }
+        Name written = context.session().searchPath().toCreate(create.view());
+        String name = context.tableToCreate(written);
+        ClusterVersion version = context.services().cluster().version();
+        if (TemporaryName.is(name) && !Gate.TEMPORARY_VIEWS.isOpenAt(version)) {
+            throw version.refusalOf("a temporary view", Gate.TEMPORARY_VIEWS.since());
+        }
+        rights.requireMayCreate(name);
+
+        ViewDescriptor.Builder view =
+                ViewBinder.bind(create, context.namespace()).toBuilder().setName(name);
+        for (ViewDescriptor.Source.Builder source : view.getSourcesBuilderList()) {
+            temporaryMeantBy(source).ifPresent(temporary -> {
+                if (!TemporaryName.is(name)) {
+                    throw Errors.unsupported(
+                            "a lasting view over the temporary relation \"" + source.getName() + "\"",
+                            "Use CREATE TEMP VIEW.");
+                }
+                source.setName(temporary);
+            });
         }
         if (create.replace() && context.isInBlock()) {
-            var _ = rights.requireOwned(view.getName());
+            var _ = rights.requireOwned(name);
         }
-        make(CatalogChange.newBuilder()
-                .setCreateView(CreateView.newBuilder().setView(view).setReplace(create.replace())));
+        makeNamed(
+                name,
+                CatalogChange.newBuilder()
+                        .setCreateView(CreateView.newBuilder().setView(view).setReplace(create.replace())));
+    }
+
+    /** What the catalog calls a view's source, if that is temporary. */
+    private Optional<String> temporaryMeantBy(ViewDescriptor.SourceOrBuilder source) {
+        if (source.getWrittenName().equals(Name.TEMPORARY + "." + source.getName())) {
+            return context.findInCatalog(new Name(Name.TEMPORARY, source.getName()));
+        } else if (TemporaryName.is(source.getName())) {
+            return Optional.of(source.getName());
+        }
+        return source.getWrittenName().equals(source.getName())
+                ? context.findInCatalog(Name.of(source.getName())).filter(TemporaryName::is)
+                : Optional.empty();
+    }
+
+    /** As {@link #make}, for a change that gives a name to a relation. */
+    private void makeNamed(String name, CatalogChange.Builder change) {
+        if (context.isInBlock()) {
+            make(change);
+        } else {
+            context.session().temporaries().add(name, () -> make(change));
+        }
     }
 
     private void dropViews(Statement.DropView drop) {
@@ -371,8 +412,16 @@ public final class Definitions {
     }
 
     private void noteCascade(Set<String> dropped, List<String> named) {
-        dropped.stream()
-                .filter(view -> !named.contains(view))
-                .forEach(view -> context.session().notice("drop cascades to view " + view));
+        TemporaryTables.OfSession temporaries = context.session().temporaries();
+        for (String relation : dropped) {
+            if (!named.contains(relation)) {
+                context.session()
+                        .notice("drop cascades to view "
+                                + temporaries.nameOf(relation).orElse(relation));
+            }
+            if (!context.isInBlock() && temporaries.nameOf(relation).isPresent()) {
+                temporaries.remove(relation);
+            }
+        }
     }
 }

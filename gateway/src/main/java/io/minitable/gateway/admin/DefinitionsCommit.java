@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.control.BlockCommand;
 import io.minitable.control.ControlClient;
+import io.minitable.control.state.BlockChanges;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.admin.HiddenTables.Hidden;
@@ -89,7 +90,8 @@ final class DefinitionsCommit {
                 if (meant.add(stored.id())) {
                     change.addMeantTables(ControlClient.meant(stored));
                 }
-                if (step.erases()) {
+                if ((step.erases() || BlockChanges.dropsStoredColumn(step.change()))
+                        && !change.getErasedIdsList().contains(stored.id())) {
                     change.addErasedIds(stored.id());
                 }
             });
@@ -148,7 +150,7 @@ final class DefinitionsCommit {
         var timestamp = new AtomicLong();
         List<HeldCommit.Target> targets = due.stream().map(this::target).toList();
         try {
-            context.session().temporaries().change(definitions.tableNames(), () -> {
+            context.session().temporaries().change(definitions.relationNames(), () -> {
                 if (change.getStepsCount() == 0) {
                     timestamp.set(HeldCommit.commit(context, targets, null));
                 } else if (targets.stream().allMatch(HeldCommit.Target::isEmpty)) {

@@ -45,8 +45,13 @@ final class OldKeys {
         this.context = context;
         this.before = before;
         this.after = after;
-        this.doubtful = after.generatedColumns().stream()
-                .filter(position -> position >= before.schema().columns().size()
+        this.doubtful = doubtful(before.schema(), after);
+    }
+
+    /** The positions of the new generated columns that some key might give no value. */
+    static List<Integer> doubtful(TableSchema before, TableSchema after) {
+        return after.generatedColumns().stream()
+                .filter(position -> position >= before.columns().size()
                         && GeneratedColumns.of(after).mayRefuse(position))
                 .toList();
     }

@@ -19,6 +19,9 @@ public final class TableOptions {
 
     private static final String UNSAMPLED = "unsampled";
 
+    /** PostgreSQL's programs set it. Rows here lie in no pages, so it changes nothing. */
+    private static final String FILL_FACTOR = "fillfactor";
+
     private TableOptions() {}
 
     /** The table's options by name, as {@code WITH} would take them. */
@@ -62,7 +65,7 @@ public final class TableOptions {
     }
 
     private static String known(String name) {
-        if (!ExpiryOptions.NAMES.contains(name) && !name.equals(UNSAMPLED)) {
+        if (!ExpiryOptions.NAMES.contains(name) && !name.equals(UNSAMPLED) && !name.equals(FILL_FACTOR)) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
                     "unrecognized parameter \"" + name + "\"",
                     "A table takes unsampled, ttl_column, ttl and ttl_every, and when it is created also tablet_splits and shard_splits.");

@@ -119,6 +119,7 @@ final class BackupPlanner {
                         .clearRenamedMicros()
                         .clearColumnsRenamedMicros()
                         .clearColumnsAddedVersion()
+                        .clearUnsampledChangedMicros()
                         .clearSamplesVersion()
                         .clearRecovery()
                         .clearKeyChecks()
@@ -146,6 +147,10 @@ final class BackupPlanner {
                 .clearScheduleChanges()
                 .clearTables()
                 .addAllTables(tables)
+                .clearViews()
+                .addAllViews(catalog.views().all().stream()
+                        .filter(view -> !TemporaryName.is(view.getName()))
+                        .toList())
                 .build();
     }
 

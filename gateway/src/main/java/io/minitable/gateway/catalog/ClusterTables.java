@@ -46,7 +46,7 @@ final class ClusterTables {
                     "tablets",
                     """
           table_name text, tablet_id int8, start_key text, end_key text, leader text, replicas _text, bytes int8,
-          writes_per_second float8, state text, detail text""",
+          writes_per_second float8, state text, detail text, reads_per_second float8""",
                     view -> Rows.map(
                             view.await(view.services().controllers().commands().listTablets()), ClusterTables::tablet)),
             table(
@@ -176,7 +176,8 @@ final class ClusterTables {
                 tablet.getBytes(),
                 tablet.getWritesPerSecond(),
                 tablet.getState(),
-                tablet.getDetail());
+                tablet.getDetail(),
+                tablet.getReadsPerSecond());
     }
 
     private static List<@Nullable Object[]> shards(SessionView view) {

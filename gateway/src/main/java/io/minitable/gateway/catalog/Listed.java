@@ -78,7 +78,13 @@ record Listed(
                 all.add(of(table, Schema.PUBLIC, table.name(), catalog));
             }
         }
-        catalog.views().all().stream().filter(view -> !view.hasFunction()).forEach(view -> all.add(of(view, catalog)));
+        for (ViewDescriptor view : catalog.views().all()) {
+            if (TemporaryName.is(view.getName())) {
+                temporaries.nameOf(view.getName()).ifPresent(name -> all.add(of(view, Schema.PG_TEMP, name, catalog)));
+            } else if (!view.hasFunction()) {
+                all.add(of(view, Schema.PUBLIC, view.getName(), catalog));
+            }
+        }
         return all;
     }
 
@@ -158,7 +164,7 @@ record Listed(
         return Parser.replaceNames(generation.sql(), renamed);
     }
 
-    private static Listed of(ViewDescriptor view, Catalog catalog) {
+    private static Listed of(ViewDescriptor view, Schema schema, String name, Catalog catalog) {
         List<Attribute> attributes = new ArrayList<>();
         for (ViewDescriptor.Column column : view.getColumnsList()) {
             attributes.add(new Attribute(
@@ -178,8 +184,8 @@ record Listed(
                 .collect(Collectors.joining());
         return new Listed(
                 TableOids.of(view),
-                Schema.PUBLIC,
-                view.getName(),
+                schema,
+                name,
                 attributes,
                 List.of(),
                 List.of(),
@@ -190,7 +196,9 @@ record Listed(
     /** A view's text stays as it was written, so its reader is told which of its names have changed. */
     private static Stream<String> renames(ViewDescriptor.Source source, Catalog catalog) {
         Map<String, String> now = new LinkedHashMap<>();
-        now.put(source.getWrittenName().replaceFirst("^public[.]", ""), source.getName());
+        now.put(
+                source.getWrittenName().replaceFirst("^(public|pg_temp)[.]", ""),
+                TemporaryName.parse(source.getName()).map(TemporaryName::name).orElse(source.getName()));
         catalog.table(source.getName())
                 .ifPresent(table -> source.getReadColumnsList()
                         .forEach(position -> now.put(
@@ -203,9 +211,7 @@ record Listed(
     }
 
     static String quote(String identifier) {
-        return identifier.matches("[a-z_][a-z0-9_]*") && !Keywords.isReserved(identifier)
-                ? identifier
-                : '"' + identifier.replace("\"", "\"\"") + '"';
+        return Keywords.quotedIfNeeded(identifier);
     }
 
     boolean isStored() {

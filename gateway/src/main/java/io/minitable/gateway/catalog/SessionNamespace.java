@@ -5,6 +5,7 @@ import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.SearchPath;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.query.fetch.Cancellation;
@@ -55,9 +56,8 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public Optional<Table> table(Name name) {
-        return homeOf(name).filter(_ -> !TemporaryName.is(name.name())).flatMap(schema -> switch (schema) {
-            case PUBLIC -> stored(name.name(), name);
-            case PG_TEMP -> stored(view.session().temporaries().inCatalog(name.name()), name);
+        return homeOf(name).flatMap(schema -> switch (schema) {
+            case PUBLIC, PG_TEMP -> inCatalog(schema, name).flatMap(this::stored);
             case PG_CATALOG, INFORMATION_SCHEMA, MINITABLE ->
                 systemTable(schema, name).map(table -> table.open(view));
         });
@@ -65,10 +65,25 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public Optional<ViewDescriptor> view(Name name) {
-        return catalogFor(name.name())
-                .views()
-                .named(name.name())
-                .filter(found -> !found.hasFunction() && homeOf(name).equals(Optional.of(Schema.PUBLIC)));
+        return homeOf(name)
+                .flatMap(schema -> inCatalog(schema, name))
+                .flatMap(inCatalog -> catalogFor(inCatalog).views().named(inCatalog))
+                .filter(found -> !found.hasFunction());
+    }
+
+    /** A temporary view names its session's other temporary relations as the catalog does. No other session can. */
+    private Optional<String> inCatalog(Schema schema, Name name) {
+        TemporaryTables.OfSession own = view.session().temporaries();
+        if (TemporaryName.is(name.name())) {
+            return Optional.of(name.name())
+                    .filter(_ ->
+                            schema == Schema.PUBLIC && own.nameOf(name.name()).isPresent());
+        }
+        return switch (schema) {
+            case PUBLIC -> Optional.of(name.name());
+            case PG_TEMP -> Optional.of(own.inCatalog(name.name()));
+            case PG_CATALOG, INFORMATION_SCHEMA, MINITABLE -> Optional.empty();
+        };
     }
 
     private Optional<Schema> homeOf(Name name) {
@@ -83,12 +98,14 @@ public final class SessionNamespace implements Namespace {
         return Optional.ofNullable(SystemTables.BY_NAME.get(new Name(schema.sqlName(), name.name())));
     }
 
-    private Optional<Table> stored(String inCatalog, Name written) {
-        return catalogFor(inCatalog)
-                .table(inCatalog)
-                .map(table -> table.isHistory()
-                        ? Table.Stored.history(written.name(), table.id(), table.schema())
-                        : new Table.Stored(written.name(), table.id(), table.schema()));
+    private Optional<Table> stored(String inCatalog) {
+        String name = view.session().temporaries().nameOf(inCatalog).orElse(inCatalog);
+        return catalogFor(inCatalog).table(inCatalog).map(table -> {
+            view.session().transaction().held().definitions().requireUnaltered(table.id(), name);
+            return table.isHistory()
+                    ? Table.Stored.history(name, table.id(), table.schema())
+                    : new Table.Stored(name, table.id(), table.schema());
+        });
     }
 
     private Catalog catalogFor(String relation) {

@@ -303,8 +303,5 @@ final class Dispatcher {
             throw new SqlState("25P02")
                     .error("current transaction is aborted, commands ignored until end of transaction block");
         }
-        if (!recovers(statement)) {
-            session.transaction().requireNoAlteration();
-        }
     }
 }

@@ -11,9 +11,17 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.Transaction;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.function.Sql;
+import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Statement;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The statements about a session's settings and transaction. */
@@ -54,8 +62,28 @@ final class SessionCommands {
             case Statement.RollbackToSavepoint back ->
                 Plan.command("ROLLBACK", () -> portals.closeAllAfter(transaction.rollBackTo(back.name())));
             case Statement.Unlisten _ -> Plan.command("UNLISTEN", () -> {});
+            case Statement.Upkeep upkeep ->
+                Plan.command(upkeep.isVacuum() ? "VACUUM" : "ANALYZE", () -> checkNames(upkeep, context));
             default -> throw new IllegalArgumentException("not about settings or the transaction: " + statement);
         };
+    }
+
+    /** It has nothing to do, and only fails where PostgreSQL's would. */
+    private void checkNames(Statement.Upkeep upkeep, StatementContext context) {
+        if (upkeep.isVacuum() && context.isInBlock()) {
+            throw IN_TRANSACTION.error("VACUUM cannot run inside a transaction block");
+        }
+        for (Statement.Upkeep.Target target : upkeep.tables()) {
+            String columns = target.columns().stream().map(Sql::identifier).collect(Collectors.joining(", "));
+            String table = Stream.of(target.table().schema(), target.table().name())
+                    .filter(Objects::nonNull)
+                    .map(Sql::identifier)
+                    .collect(Collectors.joining("."));
+            var _ = Binder.bindQuery(
+                    Parser.parseQuery("SELECT " + (columns.isEmpty() ? "1" : columns) + " FROM " + table),
+                    context.namespace(),
+                    Parameters.NONE);
+        }
     }
 
     private void set(Statement.SetSetting set) {
@@ -92,15 +120,12 @@ final class SessionCommands {
     }
 
     private void discard(String what, StatementContext context) {
+        Catalog seen = context.held()
+                .definitions()
+                .applyTo(context.services().cluster().catalog());
         boolean hasTables = !session.temporaries().isEmpty()
-                || context
-                        .held()
-                        .definitions()
-                        .applyTo(context.services().cluster().catalog())
-                        .tables()
-                        .stream()
-                        .anyMatch(table ->
-                                session.temporaries().nameOf(table.name()).isPresent());
+                || seen.relationNames()
+                        .anyMatch(name -> session.temporaries().nameOf(name).isPresent());
         if (!what.equals(ALL) && !(what.equals("temp") && hasTables)) {
             return;
         }
@@ -148,7 +173,6 @@ final class SessionCommands {
             if (commit) {
                 context.commitHeld();
                 transaction.commitBlock(block -> BlockCommit.run(block, context));
-                transaction.makeAlteration(context);
             }
             portals.endTransaction(commit);
             if (commit) {

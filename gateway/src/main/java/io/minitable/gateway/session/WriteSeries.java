@@ -58,7 +58,6 @@ final class WriteSeries {
     /** Runs some of the first candidates, perhaps none, and returns how many. A null ends the candidates. */
     int run(Supplier<@Nullable Candidate> candidates) {
         if (!session.transaction().sentWrites().areSettled()
-                || session.transaction().holdsAlteration()
                 || !services.controllers().isCatalogCertain()) {
             return 0;
         }

@@ -127,6 +127,8 @@ public final class KnownSettings {
             Setting.fixed("block_size", "8192"),
             Setting.fixed("lc_collate", "C.UTF-8"),
             Setting.fixed("lc_ctype", "C.UTF-8"),
+            // A dump of PostgreSQL 17 or later turns it off.
+            Setting.oneOf("transaction_timeout", "0"),
             // Tools set the rest out of habit. No value of theirs could change an answer here.
             Setting.duration("lock_timeout", "0"),
             Setting.flag("jit", "off"),

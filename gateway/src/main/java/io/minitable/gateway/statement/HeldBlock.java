@@ -80,6 +80,7 @@ public final class HeldBlock implements AutoCloseable {
 
     /** The writes to a table of the block's {@linkplain HeldDefinitions#applyTo catalog}. */
     public Written open(Table.Stored table, Supplier<HeldRows> empty) {
+        definitions.requireUnaltered(table.id(), table.name());
         if (byTableId.size() == MAX_TABLES && !byTableId.containsKey(table.id())) {
             throw SqlState.LIMIT_EXCEEDED.error("a block can write to at most " + MAX_TABLES + " tables");
         }
@@ -93,6 +94,10 @@ public final class HeldBlock implements AutoCloseable {
 
     public boolean holds(HeldRows rows) {
         return byTableId.values().stream().anyMatch(written -> written.rows().equals(rows));
+    }
+
+    public boolean hasRowsOf(long tableId) {
+        return rowsOf(tableId).isPresent();
     }
 
     /** Whether it has written one of these keys. */

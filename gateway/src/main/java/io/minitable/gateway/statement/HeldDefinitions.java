@@ -32,7 +32,7 @@ public final class HeldDefinitions {
     /**
      * One change, as the controllers would take it outside a block.
      *
-     * @param tableId that of the table which it drops, truncates or renames, or 0
+     * @param tableId that of the table which it drops, truncates, renames or alters, or 0
      * @param made the empty table that it makes, by creation or truncation
      */
     public record Step(CatalogChange change, long tableId, Optional<TableDescriptor> made, Owner user) {
@@ -42,7 +42,7 @@ public final class HeldDefinitions {
         }
 
         public boolean erases() {
-            return tableId != 0 && !change.hasRename();
+            return tableId != 0 && !change.hasRename() && !change.hasAlterTable();
         }
 
         /** Whether it creates, truncates or drops a table, and does nothing else. */
@@ -54,7 +54,7 @@ public final class HeldDefinitions {
     private record Applied(Catalog base, int steps, Catalog result) {}
 
     private final List<Step> steps = new ArrayList<>();
-    private final Map<CreateTable, List<String>> callsByCreation =
+    private final Map<CatalogChange, List<String>> callsByChange =
             new MapMaker().weakKeys().makeMap();
     private long lastId;
     private @Nullable Applied applied;
@@ -73,6 +73,7 @@ public final class HeldDefinitions {
             case DROP_TABLE -> change.getDropTable();
             case DROP_TABLE_AND_VIEWS -> change.getDropTableAndViews();
             case RENAME -> change.getRename().getName();
+            case ALTER_TABLE -> change.getAlterTable().getTable();
             case CREATE_VIEW -> change.getCreateView().getView().getName();
             default -> "";
         };
@@ -147,6 +148,12 @@ public final class HeldDefinitions {
             if (named != null && step.change().hasRename()) {
                 String newName = step.change().getRename().getNewName();
                 tables.put(newName, named.toBuilder().setName(newName).build());
+            } else if (named != null && step.change().hasAlterTable()) {
+                tables.put(
+                        step.name(),
+                        named.toBuilder()
+                                .setSchema(step.change().getAlterTable().getAfter())
+                                .build());
             }
             views = viewsAfter(position, views);
         }
@@ -162,6 +169,10 @@ public final class HeldDefinitions {
             case DROP_TABLE_AND_VIEWS -> views.without(List.of(step.name()));
             case DROP_VIEWS -> views.without(change.getDropViews().getNamesList());
             case RENAME -> views.afterRename(step.name(), change.getRename().getNewName());
+            case ALTER_TABLE ->
+                views.without(change.getAlterTable().getCascadingColumnsList().stream()
+                        .flatMap(column -> views.readersOf(step.name(), column).stream())
+                        .toList());
             case CREATE_VIEW -> {
                 Optional<ViewDescriptor> replaced = views.named(step.name());
                 yield views.with(change.getCreateView().getView().toBuilder()
@@ -171,6 +182,29 @@ public final class HeldDefinitions {
             }
             default -> views;
         };
+    }
+
+    /** Fails once the block has altered the table. Its rows get their new shape only at the commit, so until then they are out of reach. */
+    public void requireUnaltered(long tableId, String name) {
+        for (Step step : steps) {
+            if (step.tableId() == tableId && step.change().hasAlterTable()) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        "a transaction block cannot read or write \"" + name + "\" after it has altered that table",
+                        "Commit first. In Alembic, put the statement into op.get_context().autocommit_block().");
+            }
+        }
+    }
+
+    /** What has made a table, if the block has created it, and has since neither truncated nor altered it. */
+    public Optional<CreateTable> creationOf(long tableId) {
+        return steps.stream()
+                .filter(step -> step.change().hasCreateTable()
+                        && step.made().orElseThrow().getId() == tableId)
+                .map(step -> step.change().getCreateTable())
+                .filter(_ -> steps.stream()
+                        .noneMatch(step ->
+                                step.tableId() == tableId && step.change().hasAlterTable()))
+                .findFirst();
     }
 
     /** Whether the block has gone on to drop or truncate the table. */
@@ -189,27 +223,30 @@ public final class HeldDefinitions {
         return id;
     }
 
-    /** For each name that the block has given to a table or taken from one, whether it has a table now. */
-    public Map<String, Boolean> tableNames() {
+    /** For each name that the block has given to a table or a view, or taken from one, whether it has one now. */
+    public Map<String, Boolean> relationNames() {
         Map<String, Boolean> names = new LinkedHashMap<>();
         for (Step step : steps) {
-            if (step.tableId() != 0 || step.made().isPresent()) {
-                names.put(step.name(), step.made().isPresent());
-                if (step.change().hasRename()) {
-                    names.put(step.change().getRename().getNewName(), true);
-                }
+            CatalogChange change = step.change();
+            if (change.hasDropViews()) {
+                change.getDropViews().getNamesList().forEach(name -> names.put(name, false));
+            } else if (!change.hasAlterTable()) {
+                names.put(step.name(), step.made().isPresent() || change.hasCreateView());
+            }
+            if (change.hasRename()) {
+                names.put(change.getRename().getNewName(), true);
             }
         }
         return names;
     }
 
-    /** Notes which of users' functions the defaults of a new table call. */
-    public void noteCalls(CreateTable creation, List<String> functions) {
-        callsByCreation.put(creation, functions);
+    /** Notes which of users' functions are called by the defaults of the table that a change creates or alters. */
+    public void noteCalls(CatalogChange change, List<String> functions) {
+        callsByChange.put(change, functions);
     }
 
-    public List<String> callsOf(CreateTable creation) {
-        return callsByCreation.getOrDefault(creation, List.of());
+    public List<String> callsOf(CatalogChange change) {
+        return callsByChange.getOrDefault(change, List.of());
     }
 
     int count() {

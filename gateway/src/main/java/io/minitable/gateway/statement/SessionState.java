@@ -114,7 +114,7 @@ public record SessionState(
                 : transaction
                         .held()
                         .definitions()
-                        .tableNames()
+                        .relationNames()
                         .getOrDefault(temporaries.inCatalog(name), temporaries.has(name));
     }
 }

@@ -6,6 +6,8 @@ import io.minitable.client.Write;
 import io.minitable.control.ControlClient;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.DropViews;
 import io.minitable.protocol.NodeListing;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -19,12 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The temporary tables of a gateway's sessions. Each is an ordinary table under a {@link TemporaryName}, which only its session can spell.
+ * The temporary tables and views of a gateway's sessions. Each is an ordinary one under a {@link TemporaryName}, which only its session can spell.
  *
  * <p>No session drops its own when it ends, since that could fail. Instead every gateway keeps dropping those that are nobody's: its own
  * whose session it no longer has, and those of gateways that the controllers have long missed.
@@ -60,8 +63,9 @@ public final class TemporaryTables {
     }
 
     private void sweep() {
-        List<TemporaryName> all = cluster.catalog().tables().stream()
-                .flatMap(table -> TemporaryName.parse(table.name()).stream())
+        List<TemporaryName> all = cluster.catalog()
+                .relationNames()
+                .flatMap(name -> TemporaryName.parse(name).stream())
                 .toList();
         if (all.isEmpty() || isSweeping) {
             return;
@@ -70,9 +74,17 @@ public final class TemporaryTables {
         var _ = controllers
                 .listNodes()
                 .thenCompose(nodes -> Futures.all(abandoned(all, nodes)
-                        .map(table -> controllers.dropTable(table.toString()))
+                        .map(relation -> drop(relation.toString()))
                         .toList()))
                 .whenComplete((_, _) -> loop.execute(() -> isSweeping = false));
+    }
+
+    /** A table that a view still reads goes at the next sweep. */
+    private CompletableFuture<String> drop(String name) {
+        return cluster.catalog().views().named(name).isPresent()
+                ? controllers.change(CatalogChange.newBuilder()
+                        .setDropViews(DropViews.newBuilder().addNames(name).setCascade(true)))
+                : controllers.dropTable(name);
     }
 
     private Stream<TemporaryName> abandoned(List<TemporaryName> tables, List<NodeListing> nodes) {
@@ -130,7 +142,7 @@ public final class TemporaryTables {
             after.removeAll(ownNames(inCatalog, false));
             if (after.size() > MAX_TABLES_A_SESSION) {
                 throw SqlState.LIMIT_EXCEEDED.error(
-                        "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables");
+                        "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables and views");
             }
         }
 

@@ -102,9 +102,6 @@ public final class Transaction {
     /** Why writes that were held are gone, until the client has been told. */
     private @Nullable RuntimeException failedCommit;
 
-    /** An ALTER TABLE that waits for the commit. It is the block's only change and its last statement, so no row is held, or read, in two shapes. */
-    private @Nullable Consumer<StatementContext> alteration;
-
     public Transaction(SessionSettings settings, MemoryAccount memory, Cluster cluster, Committer committer) {
         this.memory = memory;
         this.cluster = cluster;
@@ -290,37 +287,20 @@ public final class Transaction {
         return block;
     }
 
-    public void holdAlteration(Consumer<StatementContext> atCommit) {
-        if (!held.isEmpty()) {
-            throw alterationIsNotAlone();
-        }
-        alteration = atCommit;
-    }
-
-    public boolean holdsAlteration() {
-        return alteration != null;
-    }
-
-    public void requireNoAlteration() {
-        if (holdsAlteration()) {
-            throw alterationIsNotAlone();
-        }
-    }
-
-    private static MinitableException alterationIsNotAlone() {
-        return SqlState.FEATURE_NOT_SUPPORTED.error(
-                "ALTER TABLE must be the only change of a transaction block, and its last statement",
-                "Commit first, or use autocommit.");
-    }
-
-    /** As {@link #commitBlock}, it ends the block whatever comes of it. */
-    public void makeAlteration(StatementContext commit) {
-        Consumer<StatementContext> due = alteration;
-        if (due != null) {
-            alteration = null;
+    /**
+     * Runs a statement in a block of its own, and commits that. It is for work that only a block can hold, and the transaction must hold
+     * nothing else. After a failure nothing of the block is left.
+     */
+    public void runAsBlock(Runnable statement, Consumer<HeldBlock> blockCommitter) {
+        checkState(status == Status.NO_BLOCK && held.isEmpty(), "the transaction holds other writes");
+        held.makeExplicit();
+        status = Status.IN_BLOCK;
+        try {
+            statement.run();
+            commitBlock(blockCommitter);
+        } finally {
             status = Status.NO_BLOCK;
-            commit.markUnrepeatable();
-            due.accept(commit);
+            takeHeld().close();
         }
     }
 
@@ -450,7 +430,6 @@ public final class Transaction {
         savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
         settings.restore(savepoints.getLast().settings());
         held.rollBackTo(savepoints.getLast().held());
-        alteration = null;
         status = Status.IN_BLOCK;
         return savepoints.getLast().portalsOpened();
     }
@@ -481,7 +460,6 @@ public final class Transaction {
         start = null;
         pin = null;
         definitions = null;
-        alteration = null;
         failedCommit = null;
         if (!held.isEmpty() || !held.isImplicit()) {
             takeHeld().close();

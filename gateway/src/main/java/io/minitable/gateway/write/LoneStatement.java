@@ -31,7 +31,7 @@ public abstract sealed class LoneStatement {
     }
 
     public static Optional<LoneStatement> of(BoundWrite write) {
-        if (!write.returning().isEmpty()) {
+        if (!write.returning().isEmpty() || write.changesKey()) {
             return Optional.empty();
         }
         return switch (write.action()) {

@@ -149,7 +149,14 @@ public final class NewRows implements AutoCloseable {
     }
 
     static MinitableException duplicate(StatementContext context, Table.Stored table, Key key) {
-        TableSchema schema = table.schema();
+        return SqlState.UNIQUE_VIOLATION.error(
+                "duplicate key value violates unique constraint \"%s_pkey\": %s"
+                        .formatted(table.name(), describe(context, table.schema(), key)),
+                "To overwrite such rows, use ON CONFLICT DO UPDATE, or SET minitable.duplicate_keys = 'replace'.");
+    }
+
+    /** Such as {@code (site, path)=(a, /b)}. */
+    static String describe(StatementContext context, TableSchema schema, Key key) {
         List<Object> values = key.values(schema.keyTypes());
         StringJoiner names = new StringJoiner(", ");
         StringJoiner texts = new StringJoiner(", ");
@@ -161,10 +168,7 @@ public final class NewRows implements AutoCloseable {
                     values.get(i),
                     context.session().settings().zone()));
         }
-        return SqlState.UNIQUE_VIOLATION.error(
-                "duplicate key value violates unique constraint \"%s_pkey\": (%s)=(%s)"
-                        .formatted(table.name(), names, texts),
-                "To overwrite such rows, use ON CONFLICT DO UPDATE, or SET minitable.duplicate_keys = 'replace'.");
+        return "(" + names + ")=(" + texts + ")";
     }
 
     @Override

@@ -5,7 +5,6 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldRows;
@@ -309,14 +308,7 @@ final class SpooledRows implements HeldRows {
         Entry first = log.first(net.key());
         return first.effect() == Effect.ADDED && first.change().isConditional()
                 ? NewRows.duplicate(context, table, net.key())
-                : changedMeanwhile(net.key());
-    }
-
-    private MinitableException changedMeanwhile(Key key) {
-        return SqlState.SERIALIZATION_FAILURE.error(
-                "row (" + key + ") of \"" + table.name()
-                        + "\" was changed by another session while this block was open",
-                "Run the transaction again.");
+                : new Overtaken(table, net.key());
     }
 
     /** The changes to commit. A table that the transaction has made has no rows to remove or to check. */

@@ -58,7 +58,7 @@ public final class Writes {
                 context.repeatOnlyIn(later -> (!written.columns().isEmpty() || keepsPositions(write.table(), later))
                         && Trees.scans(insert.source()).stream().allMatch(scan -> keepsPositions(scan.table(), later)));
             }
-            return run(context, write);
+            return write.changesKey() ? KeyUpdate.inSomeBlock(context, () -> run(context, write)) : run(context, write);
         });
     }
 
@@ -125,6 +125,8 @@ public final class Writes {
         try {
             switch (write.action()) {
                 case BoundWrite.Insert insert -> new Inserts(context, write, insert, delivery).run();
+                case BoundWrite.Update update
+                when write.changesKey() -> KeyUpdate.hold(context, write, update, delivery);
                 case BoundWrite.Update update -> change(update.condition(), update.assignments(), mustScan);
                 case BoundWrite.Delete delete -> change(delete.condition(), List.of(), mustScan);
             }

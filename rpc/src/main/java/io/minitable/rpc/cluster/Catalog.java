@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One version of the catalog, indexed for look-up. Immutable. */
 public final class Catalog {
@@ -133,6 +134,11 @@ public final class Catalog {
                         .filter(known -> known.descriptor().getSchema().equals(descriptor.getSchema()))
                         .map(known -> new Table(descriptor, known.schema()))
                         .orElseGet(() -> Table.of(descriptor)));
+    }
+
+    /** Those of its tables, views and functions. */
+    public Stream<String> relationNames() {
+        return Stream.concat(byName.keySet().stream(), views.all().stream().map(ViewDescriptor::getName));
     }
 
     public CatalogState state() {

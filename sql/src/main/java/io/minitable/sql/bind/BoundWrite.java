@@ -43,6 +43,13 @@ public record BoundWrite(
         return table.schema().cellsOf(named::get);
     }
 
+    /** Whether it is an UPDATE that may give rows other keys. */
+    public boolean changesKey() {
+        return action instanceof Update update
+                && update.assignments().stream()
+                        .anyMatch(each -> table.schema().keyColumns().contains(each.column()));
+    }
+
     public sealed interface Action {}
 
     /**
@@ -58,7 +65,7 @@ public record BoundWrite(
     /** {@code excluded} has a variable for each column of the proposed row. No assignments means {@code DO NOTHING}. */
     public record OnConflict(List<Variable> excluded, List<Assignment> assignments, Scalar condition) {}
 
-    /** {@code column} is a position in the schema. It is never a key column. */
+    /** {@code column} is a position in the schema. Only an {@link Update} may set a key column. */
     public record Assignment(int column, Scalar value) {}
 
     /** The condition is {@link Scalar.Constant#TRUE} if none was written, here and elsewhere. */

@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import com.google.common.collect.Streams;
 import io.minitable.core.Column;
+import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.rpc.cluster.KeptTimes;
@@ -235,10 +236,15 @@ final class WriteBinder {
                 assignments.add(new Assignment(position, value));
             } else if (!value.equals(target.columns().get(position))
                     && (excluded.isEmpty() || !value.equals(excluded.get(position)))) {
-                throw Errors.unsupported(
-                        "changing the primary key column \""
-                                + columns.get(position).name() + "\"",
-                        "Insert the new row and delete the old one.");
+                if (!excluded.isEmpty()
+                        || columns.get(position).hidden()
+                        || !Gate.ATOMIC_COMMITS.isOpenAt(context.clusterVersion())) {
+                    throw Errors.unsupported(
+                            "changing the primary key column \""
+                                    + columns.get(position).name() + "\"",
+                            "Insert the new row and delete the old one.");
+                }
+                assignments.add(new Assignment(position, value));
             }
         }
         if (assignments.isEmpty() && !written.isEmpty()) {

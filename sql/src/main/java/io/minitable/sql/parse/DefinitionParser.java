@@ -10,6 +10,7 @@ import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.Statement.AddColumn;
+import io.minitable.sql.syntax.Statement.AddPrimaryKey;
 import io.minitable.sql.syntax.Statement.AlterRole;
 import io.minitable.sql.syntax.Statement.AlterTable;
 import io.minitable.sql.syntax.Statement.Alteration;
@@ -56,19 +57,21 @@ final class DefinitionParser {
 
     Definition create() {
         boolean isScoped = tokens.acceptAny("local", "global");
+        boolean replace = !isScoped && tokens.accept("or", "replace");
         if (tokens.acceptAny("temp", "temporary")) {
-            if (!tokens.accept("table")) {
+            if (tokens.accept("view")) {
+                return createView(temporary(tokens.name()), replace);
+            } else if (replace || !tokens.accept("table")) {
                 throw unsupported("CREATE TEMPORARY");
             }
             return createTable(true);
         } else if (isScoped) {
             throw tokens.unexpected();
-        } else if (tokens.accept("table")) {
+        } else if (!replace && tokens.accept("table")) {
             return createTable(false);
         }
-        boolean replace = tokens.accept("or", "replace");
         if (tokens.accept("view")) {
-            return createView(replace);
+            return createView(tokens.name(), replace);
         } else if (tokens.accept("function")) {
             return new FunctionParser(tokens, queries).create(replace);
         } else if (replace) {
@@ -163,7 +166,16 @@ final class DefinitionParser {
         } else if (!tokens.accept("add")) {
             throw unsupported("ALTER TABLE");
         }
-        tokens.refuse("ALTER TABLE ADD", "constraint", "primary", "unique", "check", "foreign");
+        boolean isNamed = tokens.at("constraint");
+        skipConstraintName();
+        if (tokens.accept("primary", "key")) {
+            tokens.refuse("ADD PRIMARY KEY", "using");
+            return new AddPrimaryKey(tokens.parenthesizedList(tokens::identifier));
+        }
+        tokens.refuse("ALTER TABLE ADD", "unique", "check", "foreign");
+        if (isNamed) {
+            throw unsupported("ALTER TABLE ADD");
+        }
         tokens.accept("column");
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         List<String> key = new ArrayList<>();
@@ -187,8 +199,7 @@ final class DefinitionParser {
                 "Add a new column, fill it with UPDATE, drop the old one, and rename the new one.");
     }
 
-    private Definition createView(boolean replace) {
-        Name view = tokens.name();
+    private Definition createView(Name view, boolean replace) {
         List<String> columns = tokens.optionalColumnList();
         tokens.refuse("CREATE VIEW", "with");
         tokens.expect("as");

@@ -19,6 +19,7 @@ import io.minitable.sql.syntax.Statement.Reset;
 import io.minitable.sql.syntax.Statement.Savepoint;
 import io.minitable.sql.syntax.Statement.Show;
 import io.minitable.sql.syntax.Statement.Unlisten;
+import io.minitable.sql.syntax.Statement.Upkeep;
 import io.minitable.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,8 +37,6 @@ public final class Parser {
     public static final int MAX_TEXT_CHARACTERS = 16 << 20;
 
     private static final String[] UNSUPPORTED_COMMANDS = {
-        "analyze",
-        "analyse",
         "checkpoint",
         "cluster",
         "comment",
@@ -51,8 +50,7 @@ public final class Parser {
         "reassign",
         "refresh",
         "reindex",
-        "security",
-        "vacuum"
+        "security"
     };
 
     private final Tokens tokens;
@@ -229,12 +227,26 @@ public final class Parser {
             case "declare" -> controls.declare();
             case "fetch", "move" -> controls.fetch(first.is("move"));
             case "close" -> new CloseCursor(controls.nameOrAll());
+            case "analyze", "analyse", "vacuum" -> upkeep(first.is("vacuum"));
             case "unlisten" -> {
                 tokens.next();
                 yield new Unlisten();
             }
             default -> throw tokens.unexpected(first);
         };
+    }
+
+    private Statement upkeep(boolean isVacuum) {
+        if (tokens.at("(")) {
+            var _ = writes.options();
+        }
+        while (tokens.atAny("full", "freeze", "verbose", "analyze", "analyse")) {
+            tokens.next();
+        }
+        List<Upkeep.Target> tables = tokens.atStatementEnd()
+                ? List.of()
+                : tokens.list(() -> new Upkeep.Target(tokens.name(), tokens.optionalColumnList()));
+        return new Upkeep(isVacuum, tables);
     }
 
     private List<Expression> arguments() {

@@ -120,6 +120,8 @@ public sealed interface Statement
 
     record DropNotNull(String column) implements Alteration {}
 
+    record AddPrimaryKey(List<String> columns) implements Alteration {}
+
     /** {@code SET (name = value, …)}. */
     record SetOptions(List<TableOption> options) implements Alteration {}
 
@@ -228,4 +230,9 @@ public sealed interface Statement
 
     /** {@code UNLISTEN}, which connection pools send, and which has nothing to undo. */
     record Unlisten() implements Control {}
+
+    /** {@code ANALYZE} or {@code VACUUM}. There are no statistics to gather, and stores compact themselves. */
+    record Upkeep(boolean isVacuum, List<Target> tables) implements Control {
+        public record Target(Name table, List<String> columns) {}
+    }
 }

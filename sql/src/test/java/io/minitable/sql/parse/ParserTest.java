@@ -90,7 +90,7 @@ class ParserTest {
       copy t from 'rows.csv';                               0A000
       with gone as (delete from t returning *) select 1;    0A000
       select a collate "de_DE";                             0A000
-      vacuum;                                               0A000
+      reindex;                                              0A000
       """)
     void tellsMistakesFromMissingFeatures(String sql, String code) {
         assertThatThrownBy(() -> Parser.parse(sql))

@@ -15,21 +15,27 @@ import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.scheduling.PageSource;
 import io.minitable.scheduling.QueryHost;
+import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /** Serves the partial queries that gateways send to tablet leaders. */
 public final class TabletQueryService {
 
     private final LocalTablets tablets;
+    private final LongConsumer onRead;
     private final QueryHost<WorkerSession> host;
 
-    private TabletQueryService(Environment environment, LocalTablets tablets, EngineWorkers workers) {
+    private TabletQueryService(
+            Environment environment, LocalTablets tablets, EngineWorkers workers, LongConsumer onRead) {
+        this.onRead = onRead;
         int threads = environment.settings().count("tablet.query_threads", 2);
         this.tablets = tablets;
         this.host = new QueryHost<>(environment, "tablet", QueryMethods.TABLET_PAGING, threads, workers::session);
@@ -52,16 +58,24 @@ public final class TabletQueryService {
                 "tablet");
     }
 
-    /** Starts serving, on the tablets' loop. While reads hang, queries that seem stuck are sent to another replica. */
+    /** Starts serving, on the tablets' loop. While reads hang, queries that seem stuck are sent to another replica. {@code onRead} is given the id of each tablet that a query reads. */
     public static void start(
-            Environment environment, LocalTablets tablets, EngineWorkers workers, BooleanSupplier readsHang) {
-        var service = new TabletQueryService(environment, tablets, workers);
+            Environment environment,
+            LocalTablets tablets,
+            EngineWorkers workers,
+            BooleanSupplier readsHang,
+            LongConsumer onRead) {
+        var service = new TabletQueryService(environment, tablets, workers, onRead);
         environment.rpc().serve(QueryMethods.TABLET_QUERY, service::query);
         service.host.abandonStuckWhile(readsHang);
     }
 
     private CompletableFuture<QueryPage> query(TabletQueryRequest request) {
         KeyRange keys = Messages.range(request.getKeys());
+        Optional.ofNullable(tablets.find(request.getTableId(), keys.start()))
+                .map(LocalTablet::id)
+                .ifPresent(onRead::accept);
+        request.getMoreList().forEach(more -> onRead.accept(more.getPin().getTabletId()));
         TableSchema schema = Messages.schema(request.getSchema());
         int pageBytes = request.getPageBytes() > 0
                 ? Math.min(request.getPageBytes(), PageSource.PAGE_BYTES)

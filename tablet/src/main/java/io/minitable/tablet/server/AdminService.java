@@ -186,6 +186,7 @@ public final class AdminService {
                                 .thenRun(() -> requireUnfrozen(leader)))
                 .thenApply(answer -> answer.toBuilder()
                         .setFencedAt(request.getStopsReads() ? leader.last() : 0)
+                        .setChangedAt(request.getStopsReads() ? leader.tablet().unchangedSince() : 0)
                         .build());
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -9,6 +10,7 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.FrozenTablet;
@@ -25,7 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the size and the write rate of each tablet that is led here, and where to split it. */
+/** Measures the size and the rates of writes and reads of each tablet that is led here, and where to split it. */
 public final class Loads {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
@@ -57,10 +59,13 @@ public final class Loads {
         int intervalsSinceCount;
         int recountIntervals = 1;
         double reportedPerSecond;
+        final SmoothedRate reads = new SmoothedRate();
+        double reportedReadsPerSecond;
         Optional<Key> writesMiddle = Optional.empty();
     }
 
     private final Environment environment;
+    private final Cluster cluster;
     private final Replicas replicas;
     private final Store store;
     private final Worker worker;
@@ -70,9 +75,10 @@ public final class Loads {
     private long intervals;
     private boolean changed;
 
-    public Loads(Environment environment, Replicas replicas, Store store, long maxCountedBytes) {
+    public Loads(Environment environment, Cluster cluster, Replicas replicas, Store store, long maxCountedBytes) {
         this.maxCountedBytes = maxCountedBytes;
         this.environment = environment;
+        this.cluster = cluster;
         this.replicas = replicas;
         this.store = store;
         this.worker = environment.newBackgroundWorker("tablet-size", 1);
@@ -85,6 +91,14 @@ public final class Loads {
 
     void record(WriteRequest request) {
         load(request.getTabletId()).writes.record(request, environment.random());
+    }
+
+    /** Counts a read for each key that is looked up, and one for each page of a scan and each partial query. Only a leader's count is kept. */
+    public void recordReads(long tabletId, int reads) {
+        Load load = loads.get(tabletId);
+        if (load != null) {
+            load.reads.add(reads);
+        }
     }
 
     private Load load(long tabletId) {
@@ -101,6 +115,9 @@ public final class Loads {
         // Figures from before a split would have the tablet split again.
         if (load.size != null && load.size.range().equals(replica.range())) {
             report.setMeasured(true).setBytes(load.size.bytes()).setWritesPerSecond(load.reportedPerSecond);
+            if (Gate.READ_RATES.isOpenAt(cluster.version())) {
+                report.setReadsPerSecond(load.reportedReadsPerSecond);
+            }
             load.size
                     .middle()
                     .filter(replica.tablet()::canSplitAt)
@@ -129,6 +146,7 @@ public final class Loads {
             }
             Load load = load(replica.id());
             advanceWrites(replica, load, seconds);
+            advanceReads(load, seconds);
             measure(replica, load);
         }
     }
@@ -153,6 +171,14 @@ public final class Loads {
                 .filter(key -> load.writes.isSharedAt(key, replica.range()))
                 .isEmpty()) {
             load.writesMiddle = load.writes.middle(replica.range());
+        }
+    }
+
+    private void advanceReads(Load load, double seconds) {
+        load.reads.advance(seconds);
+        if (differ(load.reads.perSecond(), load.reportedReadsPerSecond)) {
+            load.reportedReadsPerSecond = load.reads.perSecond();
+            changed = true;
         }
     }
 

@@ -75,6 +75,7 @@ public final class ReadService {
     private final Cluster cluster;
     private final ClusterClock clock;
     private final Replicas replicas;
+    private final Loads loads;
     private final Worker worker;
     private final AtomicInteger readsOffLoop = new AtomicInteger();
     private final LoadingCache<SchemaDescriptor, GeneratedColumns> generated = CacheBuilder.newBuilder()
@@ -82,7 +83,8 @@ public final class ReadService {
             .build(CacheLoader.from(schema -> GeneratedColumns.of(Messages.schema(schema))));
     private int readsLoading;
 
-    public ReadService(Environment environment, Cluster cluster, Replicas replicas) {
+    public ReadService(Environment environment, Cluster cluster, Replicas replicas, Loads loads) {
+        this.loads = loads;
         this.environment = environment;
         this.cluster = cluster;
         this.clock = cluster.clock();
@@ -130,6 +132,7 @@ public final class ReadService {
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(GetResponse.getDefaultInstance());
         }
+        loads.recordReads(request.hasPin() ? request.getPin().getTabletId() : request.getTabletId(), keys.size());
         return replying(reply -> get(request, keys, reply));
     }
 
@@ -182,6 +185,7 @@ public final class ReadService {
     }
 
     private CompletableFuture<ScanResponse> scan(ScanRequest request, Claim reply) {
+        loads.recordReads(request.hasPin() ? request.getPin().getTabletId() : request.getTabletId(), 1);
         KeyRange keys = Messages.range(request.getKeys());
         if (request.hasPin()) {
             return pinned(request.getPin(), keys, view -> page(view, request, reply));

@@ -15,15 +15,13 @@ import java.util.stream.IntStream;
 final class RecentWrites {
     private static final int SAMPLED_KEYS = 128;
     private static final int MIN_KEYS = 32;
-    private static final double SMOOTHING_SECONDS = 3;
 
     private final Deque<Key> keys = new ArrayDeque<>();
-    private long writes;
+    private final SmoothedRate rate = new SmoothedRate();
     private int untilNextSample;
-    private double perSecond;
 
     void record(WriteRequest request, RandomGenerator random) {
-        writes += request.getMutationsCount();
+        rate.add(request.getMutationsCount());
         for (; untilNextSample < request.getMutationsCount(); untilNextSample += 1 + random.nextInt(2 * stride())) {
             if (keys.size() == SAMPLED_KEYS) {
                 keys.removeFirst();
@@ -35,16 +33,15 @@ final class RecentWrites {
 
     /** Makes the sample span about a second, whatever the rate. */
     private int stride() {
-        return 1 + (int) (perSecond / SAMPLED_KEYS);
+        return 1 + (int) (rate.perSecond() / SAMPLED_KEYS);
     }
 
     void advance(double seconds) {
-        perSecond += (writes / seconds - perSecond) * -Math.expm1(-seconds / SMOOTHING_SECONDS);
-        writes = 0;
+        rate.advance(seconds);
     }
 
     double perSecond() {
-        return perSecond < 0.1 ? 0 : perSecond;
+        return rate.perSecond();
     }
 
     /**
