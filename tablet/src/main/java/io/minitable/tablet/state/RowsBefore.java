@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds as much of a stored row as a mutation needs: from its log entry if the leader put it there, or else the store. */
 public final class RowsBefore {
+    /** Sending a wider row to each replica, and syncing it to each log, costs more than their reading it. */
+    private static final int MAX_SENT_ROW_BYTES = 4 << 10;
+
     private enum Need {
         NOTHING,
         TIMESTAMP,
@@ -124,7 +127,9 @@ public final class RowsBefore {
         StoredRow row = Rows.get(store, tableId, key, hash);
         if (row != null) {
             found.setCommitTimestamp(row.commitTimestamp());
-            if (need == Need.VALUE) {
+            if (need == Need.VALUE && row.value().length > MAX_SENT_ROW_BYTES) {
+                return null;
+            } else if (need == Need.VALUE) {
                 found.setValue(UnsafeByteOperations.unsafeWrap(row.value()));
             }
         }
