@@ -88,6 +88,13 @@ final class AddedKey {
     }
 
     private void reload() {
+        // The controllers would refuse the swap, but only after the copy.
+        context.confirmedCatalog().historyOf(table.name()).ifPresent(history -> {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "history \"%s\" knows the rows of \"%s\" by their hidden key".formatted(history.name(), shownName),
+                    "Stop that history and rename it, or drop it.");
+        });
+
         context.awaitEarlierWrites();
         try (var hidden = new HiddenTables(context)) {
             long successorId = hidden.create(ControlClient.creation(table.name(), keyed, List.of(), List.of()), table)

@@ -94,10 +94,14 @@ final class AtomicCommit {
         try {
             return commit.getAsLong();
         } catch (MinitableException failure) {
-            throw failure.is(SqlState.SERIALIZATION_FAILURE)
-                    ? SqlState.OVERLOADED.error(failure.getMessage(), "Nothing was written. Try again.")
-                    : failure;
+            throw outsideBlock(failure);
         }
+    }
+
+    static MinitableException outsideBlock(MinitableException failure) {
+        return failure.is(SqlState.SERIALIZATION_FAILURE)
+                ? SqlState.OVERLOADED.error(failure.getMessage(), "Nothing was written. Try again.")
+                : failure;
     }
 
     private static void charge(StatementContext context, Part part) {

@@ -46,7 +46,7 @@ final class KeyUpdate {
             } catch (MinitableException failure) {
                 result.forEach(unsent -> unsent.rows().close());
                 if (!(failure instanceof Overtaken)) {
-                    throw failure;
+                    throw AtomicCommit.outsideBlock(failure);
                 }
             }
             Sender.giveWay(round);
