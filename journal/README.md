@@ -148,6 +148,8 @@ specification that it was built to. None of them is in this repository.
 - [Looking keys up in joins](drilling-down.md)
 - [Saved results, temporary tables and owners](saved-results.md)
 - [Keeping a table's history](table-history.md)
+- [Columns that samples leave out](unsampled-columns.md)
+- [Migrations, dumps and tools](ordinary-applications.md)
 - [Percentile tables, patterns and other missing SQL](missing-sql.md)
 
 **Running it**
