@@ -121,7 +121,7 @@ final class ExactQuery {
 
     /** Asks the samples, which spares the tablets a count. */
     private BiPredicate<Table.Stored, List<KeyRange>> surelyWide(QueryContext context) {
-        var sizes = new RangeSizes(services.watermarks(), services.samples(), context);
+        var sizes = new RangeSizes(services.watermarks(), services.offers(), services.samples(), context);
         return (table, ranges) -> sizes.surelyExceed(table, ranges, NARROW_ROWS);
     }
 }

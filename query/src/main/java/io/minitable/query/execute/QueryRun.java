@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.estimate.Inquiry;
 import io.minitable.estimate.Unsettled;
 import io.minitable.planner.Read;
 import io.minitable.query.fetch.BlockSnapshot;
@@ -228,12 +229,17 @@ final class QueryRun implements AutoCloseable {
         refuseUnsampledColumns();
         var choice =
                 new WatermarkChoice(services.watermarks(), query.origins().rates(), context).taking(services.offers());
-        TailFetcher.Scans tails = choice.readingAheadOf(() -> services.tails()
-                .awaitScans(
-                        query.estimates().inquiry(),
-                        context.fixedWatermark(),
-                        context.settings().maxStaleness(),
-                        context.cancellation()));
+        Inquiry inquiry = query.estimates().inquiry();
+        boolean wantsTails =
+                !inquiry.columns().isEmpty() || !inquiry.limitedColumns().isEmpty();
+        TailFetcher.Scans tails = choice.readingAheadOf(
+                wantsTails,
+                () -> services.tails()
+                        .awaitScans(
+                                inquiry,
+                                context.fixedWatermark(),
+                                context.settings().maxStaleness(),
+                                context.cancellation()));
         tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
         PanelCost cost = asked.costAt(query.origins().largestRate());
         return new Samples(tails, new SampleAttempts(services.admission(), cost, choice, context));

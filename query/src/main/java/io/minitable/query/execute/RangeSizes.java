@@ -10,6 +10,7 @@ import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.SampleFetcher;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
+import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.fragment.Fragment;
@@ -24,7 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Tells from a sample that ranges of keys hold many rows. The source could only tell by reading them, and every new panel of a large tenant
  * would have it do so.
  */
-record RangeSizes(WatermarkReader watermarks, SampleFetcher samples, QueryContext context) {
+record RangeSizes(WatermarkReader watermarks, WatermarkOffers offers, SampleFetcher samples, QueryContext context) {
     private static final Fragment COUNT = new Fragment(
             List.of(),
             List.of(),
@@ -43,8 +44,12 @@ record RangeSizes(WatermarkReader watermarks, SampleFetcher samples, QueryContex
     /** False if the sample leaves a doubt, or cannot be read. */
     boolean surelyExceed(Table.Stored table, List<KeyRange> ranges, long maxRows) {
         try {
-            WatermarkReading reading = context.cancellation()
-                    .await(watermarks.read(List.of(table.id()), WatermarkChoice.patienceOf(context.settings())));
+            // No row of it is shown, so an offer needs no confirmation.
+            WatermarkReading reading = offers.latest(List.of(table.id()))
+                    .map(WatermarkOffers.Offer::reading)
+                    .orElseGet(() -> context.cancellation()
+                            .await(watermarks.read(
+                                    List.of(table.id()), WatermarkChoice.patienceOf(context.settings()))));
             List<Rate> rates = reading.catalog().table(table.id()).stream()
                     .flatMap(known -> known.sampleRates().stream())
                     .filter(rate -> reading.isReady(table.id(), rate))

@@ -10,6 +10,7 @@ import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
+import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkOffers.Offer;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,9 @@ final class WatermarkChoice {
     /** After a shorter wait, reading the watermark again would cost more than it could gain. */
     private static final Duration NEGLIGIBLE_WAIT = Duration.ofMillis(5);
 
+    /** A wait for tails that is longer was for a scan, and the offer from before it is too old. */
+    private static final Duration LONGEST_ROUND_OF_TAILS = Duration.ofMillis(100);
+
     private final WatermarkReader reader;
     private final Map<Table.Stored, Rate> rates;
     private final List<Long> tableIds;
@@ -61,6 +66,9 @@ final class WatermarkChoice {
 
     /** Null once the query takes no more of them. */
     private @Nullable WatermarkOffers offers;
+
+    /** The offer for the first attempt, if its tails decide which. */
+    private @Nullable Chosen justOffered;
 
     private boolean hasAwaitedEarlierReads;
 
@@ -154,7 +162,7 @@ final class WatermarkChoice {
     /** The watermark for a query that has waited for its turn. That time is not held against the servers. */
     Chosen afterWait(Duration wait, Chosen before, @Nullable MinitableException earlier, boolean takesOffer) {
         patienceStartNanos += wait.toNanos();
-        if (wait.compareTo(NEGLIGIBLE_WAIT) < 0 && before.offer == null) {
+        if (wait.compareTo(NEGLIGIBLE_WAIT) < 0 && (before.offer == null || takesOffer)) {
             return before;
         }
         return takesOffer ? choose(earlier) : read(earlier);
@@ -164,19 +172,32 @@ final class WatermarkChoice {
         return context.fixedWatermark();
     }
 
-    /** Does something that must come before the watermark, and reads that meanwhile. If it takes long, the reading is dropped as too old. */
-    <T> T readingAheadOf(Supplier<T> wait) {
-        boolean reads = fixed().isEmpty() && offered().isEmpty();
+    /**
+     * Waits for the tails, which must come before the watermark, and gets that meanwhile. If they take long, it is dropped as too old. The
+     * latest offer may be past them by then, so the one from before is kept for that case, which spares a second round.
+     */
+    TailFetcher.Scans readingAheadOf(boolean wantsTails, Supplier<TailFetcher.Scans> wait) {
+        long beganNanos = System.nanoTime();
+        Optional<Chosen> early = offered();
+        if (wantsTails) {
+            var _ = early.map(Chosen::offer).map(Offer::confirmation);
+        }
+        boolean reads = fixed().isEmpty() && early.isEmpty();
         CompletableFuture<WatermarkReading> reading =
                 reads ? reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining())) : new CompletableFuture<>();
         CompletableFuture<Long> readNanos = reading.handle((_, _) -> System.nanoTime());
-        T result = wait.get();
+        TailFetcher.Scans tails = wait.get();
         startNanos = System.nanoTime();
         renewPatience();
         if (reads && startNanos - readNanos.getNow(startNanos) < NEGLIGIBLE_WAIT.toNanos()) {
             justRead = requireReady(context.cancellation().await(reading));
+        } else if (wantsTails && startNanos - beganNanos < LONGEST_ROUND_OF_TAILS.toNanos()) {
+            justOffered = Stream.concat(offered().stream(), early.stream())
+                    .filter(offer -> tails.holdAt(offer.watermark))
+                    .findFirst()
+                    .orElse(null);
         }
-        return result;
+        return tails;
     }
 
     /** The watermarks as they are now, once they are beyond doubt or cover a fixed one. Fails with 55000 unless each table has a ready sample that is large enough. */
@@ -220,6 +241,7 @@ final class WatermarkChoice {
     void awaitBriefly(long timestamp) {
         if (fixed().isEmpty() && (justRead == null || !covers(justRead, timestamp))) {
             justRead = null;
+            justOffered = null;
             await(timestamp, Collections.min(List.of(settings.maxStaleness(), REACH_THE_PRESENT)));
             renewPatience();
         }
@@ -231,7 +253,9 @@ final class WatermarkChoice {
 
     /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
     Chosen choose(@Nullable MinitableException earlier) {
-        return justRead == null ? offered().orElseGet(() -> read(earlier)) : read(earlier);
+        Optional<Chosen> suited = Optional.ofNullable(justOffered);
+        justOffered = null;
+        return suited.or(() -> justRead == null ? offered() : Optional.empty()).orElseGet(() -> read(earlier));
     }
 
     private Chosen read(@Nullable MinitableException earlier) {

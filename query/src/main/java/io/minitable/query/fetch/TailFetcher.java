@@ -201,6 +201,11 @@ public final class TailFetcher {
                     .max();
         }
 
+        /** Whether {@link #at} would need no further round. */
+        public boolean holdAt(long watermark) {
+            return answers.stream().allMatch(answer -> answer.round.pieces().holdsAt(watermark));
+        }
+
         /** Whether {@link #at} has left out a column that a later watermark would have, since a tablet was scanned anew meanwhile. */
         public boolean isOutdated() {
             return isOutdated;
