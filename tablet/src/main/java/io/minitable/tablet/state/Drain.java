@@ -1,9 +1,11 @@
 package io.minitable.tablet.state;
 
+import com.google.common.collect.Lists;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,10 +82,12 @@ public final class Drain {
 
     /** Any thread may call it until the entry is applied, since nothing else writes a locked key. */
     public void load(StoreReader store, List<Row> rows) {
+        List<byte @Nullable []> staged =
+                store.getAll(Space.ROWS, Lists.transform(rows, row -> StagedRows.locate(tableId, row.entry.key())));
         long bytes = 0;
         for (int i = 0; i < rows.size() && bytes < ChangeWriter.BATCH_BYTES; i++) {
             Row row = rows.get(i);
-            row.loaded = read(store, row);
+            row.loaded = StagedRows.change(store, tableId, capture, row.commit, 0, row.entry.key(), staged.get(i));
             bytes += ChangeCollector.bytesOf(row.loaded);
         }
     }

@@ -2,6 +2,7 @@ package io.minitable.tablet.storage;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,8 @@ public final class BufferedStore implements Store {
 
     /** Each snapshot ends a run early, so only this many small ones in a row show that the store is quiet. */
     private static final int QUIET_RUNS = 64;
+
+    private static final int KEYS_WORTH_A_CURSOR = 32;
 
     /** Never added to. */
     private static final EditBuffer NO_EDITS = new EditBuffer();
@@ -81,10 +84,30 @@ public final class BufferedStore implements Store {
             }
 
             @Override
+            public List<byte @Nullable []> getAll(Space space, List<byte[]> keys) {
+                return keys.size() < KEYS_WORTH_A_CURSOR
+                        ? StoreReader.super.getAll(space, keys)
+                        : getNeighbours(space, keys);
+            }
+
+            @Override
             public StoreCursor cursor(Span span) {
                 return BufferedStore.this.cursor(span);
             }
         };
+    }
+
+    /** It looks for all of them in the buffers first. Those that are not there have been passed on before the cursor opens. */
+    private List<byte @Nullable []> getNeighbours(Space space, List<byte[]> keys) {
+        List<PackedEdits.@Nullable Edit> buffered = new ArrayList<>(keys.size());
+        keys.forEach(key -> buffered.add(findBuffered(space, key)));
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        try (var passedOn = new NeighbourReader(store, space)) {
+            for (PackedEdits.Edit edit : buffered) {
+                values.add(edit == null ? passedOn.get(keys.get(values.size())) : edit.value());
+            }
+        }
+        return values;
     }
 
     synchronized PackedEdits.@Nullable Edit findBuffered(Space space, byte[] key) {

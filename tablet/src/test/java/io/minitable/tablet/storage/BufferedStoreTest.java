@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferedStoreTest {
     private static final int RUN_BYTES = 1000;
@@ -46,6 +49,26 @@ class BufferedStoreTest {
         background.forEach(Runnable::run);
         assertEndsWith(first, 9);
         assertEndsWith(store, 49);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 7, 299})
+    void keysThatAreGotTogetherHaveTheirLatestValuesInAnyOrder(int stride) {
+        fill(0, 250);
+        store.drain();
+        store.write(batch -> {
+            batch.put(Space.ROWS, Longs.toByteArray(21), COUNTER);
+            batch.delete(Space.ROWS, Longs.toByteArray(42));
+        });
+        List<byte[]> keys = LongStream.range(0, 300)
+                .mapToObj(step -> Longs.toByteArray(step * stride % 300))
+                .toList();
+
+        assertThat(store.forAnyThread().getAll(Space.ROWS, keys))
+                .containsExactlyElementsOf(store.getAll(Space.ROWS, keys));
+        assertThat(below.get(Space.ROWS, Longs.toByteArray(42)))
+                .as("it passes nothing on")
+                .isNotNull();
     }
 
     @Test
