@@ -151,7 +151,7 @@ final class QueryRun implements AutoCloseable {
     /** Whether the try for a younger answer goes on after a failure. */
     private boolean isWorthAnotherAttempt(MinitableException failure) {
         return failure instanceof ShardWork.Aged
-                || failure instanceof WatermarkChoice.Unconfirmed
+                || failure instanceof QueryOffers.Unconfirmed
                 || (failure.is(QueryMethods.DECLINED) && attempts().isWorthARebuild());
     }
 
@@ -227,8 +227,8 @@ final class QueryRun implements AutoCloseable {
 
     private Samples awaitSamples() {
         refuseUnsampledColumns();
-        var choice =
-                new WatermarkChoice(services.watermarks(), query.origins().rates(), context).taking(services.offers());
+        var choice = new WatermarkChoice(
+                services.watermarks(), services.offers(), query.origins().rates(), context);
         Inquiry inquiry = query.estimates().inquiry();
         boolean wantsTails =
                 !inquiry.columns().isEmpty() || !inquiry.limitedColumns().isEmpty();

@@ -55,7 +55,7 @@ enum RetryCause {
                     case SourceChanged _ -> SOURCE_CHANGED;
                     case AnswerAge.Understated _ -> AGE_UNDERSTATED;
                     case Rounds.NoRoom _ -> NO_ROOM;
-                    case WatermarkChoice.Unconfirmed _ -> UNCONFIRMED;
+                    case QueryOffers.Unconfirmed _ -> UNCONFIRMED;
                     case ShardWork.Aged _ -> AGED;
                     case Freshness.Outlasted _ -> OUTLASTED;
                     case SampleFetcher.Unanswered _ -> UNANSWERED;

@@ -120,7 +120,7 @@ final class SampleAttempts implements AutoCloseable {
     }
 
     /**
-     * The same, once nothing can take its watermark back. Fails with {@link WatermarkChoice.Unconfirmed}. Without an attempt under way there
+     * The same, once nothing can take its watermark back. Fails with {@link QueryOffers.Unconfirmed}. Without an attempt under way there
      * is nothing to confirm, and it is empty.
      */
     Optional<SampleView> confirmedView() {

@@ -51,6 +51,7 @@ final class WatermarkChoice {
     private static final Duration LONGEST_ROUND_OF_TAILS = Duration.ofMillis(100);
 
     private final WatermarkReader reader;
+    private final QueryOffers offers;
     private final Map<Table.Stored, Rate> rates;
     private final List<Long> tableIds;
     private final QueryContext context;
@@ -63,9 +64,6 @@ final class WatermarkChoice {
     private @Nullable WatermarkReading justRead;
 
     private final long patienceNanos;
-
-    /** Null once the query takes no more of them. */
-    private @Nullable WatermarkOffers offers;
 
     /** The offer for the first attempt, if its tails decide which. */
     private @Nullable Chosen justOffered;
@@ -85,61 +83,37 @@ final class WatermarkChoice {
         }
     }
 
-    /** The keeper has not confirmed the offer at which an attempt has read. The next attempt asks it first. */
-    @SuppressWarnings("serial")
-    static final class Unconfirmed extends MinitableException {
-        private Unconfirmed() {
-            super(SqlState.UNAVAILABLE, "the watermark keeper has not confirmed its offer", null);
-        }
+    WatermarkChoice(WatermarkReader reader, Map<Table.Stored, Rate> rates, QueryContext context) {
+        this(reader, null, rates, context);
     }
 
-    WatermarkChoice(WatermarkReader reader, Map<Table.Stored, Rate> rates, QueryContext context) {
+    /** A caller that gives {@code offers} must show nothing of an attempt until it is {@link #confirmed}. */
+    WatermarkChoice(
+            WatermarkReader reader,
+            @Nullable WatermarkOffers offers,
+            Map<Table.Stored, Rate> rates,
+            QueryContext context) {
         this.reader = reader;
         this.rates = rates;
         this.tableIds = rates.keySet().stream().map(Table.Stored::id).distinct().toList();
+        this.offers = new QueryOffers(offers, rates, tableIds, context);
         this.context = context;
         this.settings = context.settings();
         // A tenth is kept back, so that the error arrives within the limit.
         this.patienceNanos = patienceOf(settings).toNanos() * 9 / 10;
     }
 
-    /** For a caller that shows nothing of an attempt until it is {@link #confirmed}. A block's snapshot of the source limits its watermark in other ways. */
-    WatermarkChoice taking(WatermarkOffers source) {
-        offers = fixed().isEmpty() && context.snapshot() == null ? source : null;
-        return this;
-    }
-
     private Optional<Chosen> offered() {
-        long least = Math.max(settings.minWatermark().orElse(0), context.seen().highest());
-        return Optional.ofNullable(offers)
-                .flatMap(source -> source.latest(tableIds))
-                .filter(offer -> offer.watermark() >= least
-                        && !Freshness.now(offer.reading(), offer.watermark(), settings)
-                                .isStale()
-                        && rates.entrySet().stream()
-                                .allMatch(read -> isReady(
-                                        offer.reading(),
-                                        read.getKey().id(),
-                                        new Sample(read.getKey().by(), read.getValue()))))
-                .map(offer -> new Chosen(offer.reading(), offer.watermark(), offer));
+        return offers.latest().map(offer -> new Chosen(offer.reading(), offer.watermark(), offer));
     }
 
-    /** Blocks for the view of an attempt that began at an offer, with the keeper's word for it. Fails with {@link Unconfirmed}. */
+    /** Blocks for the view of an attempt that began at an offer, with the keeper's word for it. Fails with {@link QueryOffers.Unconfirmed}. */
     SampleView confirmed(Offer offer, SampleView view) {
-        Optional<WatermarkReading> reading;
-        try {
-            reading = context.cancellation().await(offer.confirmation());
-        } catch (MinitableException unanswered) {
-            context.cancellation().check();
-            offers = null;
-            throw new Unconfirmed();
-        }
-        if (reading.isEmpty()) {
-            offers = null;
-            renewPatience();
-            throw new Unconfirmed();
-        }
-        return viewAt(reading.get(), view.watermark(), view.work(), requireNonNull(firstFreshness));
+        return viewAt(
+                offers.confirm(offer, this::renewPatience),
+                view.watermark(),
+                view.work(),
+                requireNonNull(firstFreshness));
     }
 
     /** How long a query waits for servers that do not answer. */
