@@ -5,20 +5,15 @@ import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
 import io.minitable.core.Gate;
-import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.FrontierReportReply;
-import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.SampleStatusReply;
-import io.minitable.protocol.ShardDescriptor;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TableWatermark;
 import io.minitable.protocol.WatermarkRecord;
 import io.minitable.protocol.WatermarkRecords;
@@ -27,7 +22,6 @@ import io.minitable.protocol.WatermarkRequest;
 import io.minitable.protocol.WatermarkWatch;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.LagMeter;
@@ -42,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class WatermarkKeeper implements ControlPlugin {
     private static final int MAX_POLLS = 10_000;
     private static final int MAX_POLL_MILLIS = 10_000;
-
-    /** More than a tick. One replica is always a moment ahead, and waiting for the other is cheaper than changing. */
-    private static final long LAGGING_MICROS = Micros.PER_SECOND * 3 / 20;
 
     /** How long a new leader holds back a watermark from before its time. A table that is stuck has no newer one. */
     private static final Duration HOLD = Duration.ofSeconds(3);
@@ -62,6 +53,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     private final Doubts doubts;
     private final Demand demand;
     private final LagMeter lag;
+    private final WatermarkDescriber describer;
     private final Rises rises;
     private final Offers offers;
     private final List<Poll> polls = new ArrayList<>();
@@ -81,7 +73,8 @@ public final class WatermarkKeeper implements ControlPlugin {
         this.reports = new Reports(loop);
         this.demand = new Demand(loop);
         this.doubts = new Doubts(context, ledger, reports);
-        this.offers = new Offers(context.environment(), this::newReply, this::describe);
+        this.describer = new WatermarkDescriber(context, ledger, reports, doubts);
+        this.offers = new Offers(context.environment(), this::newReply, describer::describe);
         this.rises = new Rises(
                 context,
                 ledger,
@@ -277,7 +270,7 @@ public final class WatermarkKeeper implements ControlPlugin {
     private WatermarkReply.Builder answer(WatermarkRequest request, long highest) {
         WatermarkReply.Builder reply = newReply();
         for (long tableId : request.getTableIdsList()) {
-            reply.addTables(give(describe(committed(tableId, highest))));
+            reply.addTables(give(describer.describe(committed(tableId, highest))));
         }
         return reply;
     }
@@ -351,50 +344,6 @@ public final class WatermarkKeeper implements ControlPlugin {
                                 .isEmpty());
     }
 
-    private TableWatermark describe(WatermarkRecord record) {
-        long tableId = record.getTableId();
-        long watermark = record.getWatermark();
-        TableWatermark.Builder message = TableWatermark.newBuilder()
-                .setTableId(tableId)
-                .setWatermark(watermark)
-                .setAgedSince(Math.max(record.getAgedSince(), ledger.agedSince(tableId)))
-                .addAllLeads(record.getLeadsList());
-        TableDescriptor table = context.catalog()
-                .table(tableId)
-                .map(Catalog.Table::descriptor)
-                .orElse(TableDescriptor.getDefaultInstance());
-        List<BandDescriptor> ready = WatermarkRule.readyBands(table);
-        if (ready.isEmpty()) {
-            return message.build();
-        }
-        message.setInDoubt(doubts.covers(table));
-        for (HashBand hashes : Messages.extents(ready)) {
-            List<BandDescriptor> bands = ready.stream()
-                    .filter(band -> hashes.encloses(Messages.band(band.getHashes())))
-                    .toList();
-            long rows = WatermarkRule.servingShards(table).stream()
-                    .mapToLong(shard -> reports.rows(shard, bands))
-                    .sum();
-            if (hashes.by().isRows()) {
-                message.setReady(Messages.of(hashes)).setRows(rows);
-            } else {
-                message.addReadySitesBuilder().setHashes(Messages.of(hashes)).setRows(rows);
-            }
-        }
-        for (ShardDescriptor shard : WatermarkRule.servingShards(table)) {
-            for (NodeRef node : shard.getReplicasList()) {
-                if (reports.isCatchingUp(node)
-                        || reports.span(shard, node, ready)
-                                .filter(span ->
-                                        span.floor() <= watermark && span.frontier() >= watermark - LAGGING_MICROS)
-                                .isEmpty()) {
-                    message.addLaggingBuilder().setShardId(shard.getId()).setNodeId(node.getId());
-                }
-            }
-        }
-        return message.build();
-    }
-
     private SampleStatusReply recentStatus() {
         if (context.clock().getNowMicros() - recentStatus.getClock().getNowMicros() >= Micros.PER_SECOND) {
             recentStatus = status();
@@ -408,7 +357,7 @@ public final class WatermarkKeeper implements ControlPlugin {
             if (table.descriptor().getBandsCount() > 0) {
                 reply.addTables(new SampleStatus(table.descriptor(), reports, context)
                         .describe()
-                        .setWatermark(describe(committed(table.id(), Long.MAX_VALUE))));
+                        .setWatermark(describer.describe(committed(table.id(), Long.MAX_VALUE))));
             }
         }
         return reply.build();
