@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +96,20 @@ class OfferedWatermarksTest {
     }
 
     @Test
+    void aGatewayWhoseOffersKeepFallingTakesNoneForAWhile() {
+        List<Offer> offers = Stream.generate(() -> offerTo(first)).limit(6).toList();
+        scene.world.runFor(MOMENT.multipliedBy(5));
+        assertThat(offers).noneMatch(offer -> isConfirmed(first, offer));
+        assertThat(first.offers().latest(List.of(tableId))).isEmpty();
+
+        scene.runSeconds(4);
+        var _ = scene.watermark();
+        scene.runSeconds(3);
+
+        assertThat(isConfirmed(first, offerTo(first))).isTrue();
+    }
+
+    @Test
     void noneIsConfirmedBeforeItIsCommitted() {
         long committed = offerTo(first).watermark();
         controllers.forEach(node -> node.hangDisk(false));
@@ -121,6 +136,9 @@ class OfferedWatermarksTest {
         long last = giveOutALaterOneAndGetStuck(offered);
 
         leader().crash();
+        assertThat(keeperConfirms(last, 0))
+                .as("while it may yet hear of a later one")
+                .isFalse();
         scene.runSeconds(8);
 
         assertThat(keeperConfirms(offered, 0)).isFalse();

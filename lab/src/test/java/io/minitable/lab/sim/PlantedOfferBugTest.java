@@ -30,6 +30,9 @@ class PlantedOfferBugTest {
                 "aLeaderThatMayHaveBeenReplacedConfirmsNone"),
         A_NEW_LEADER_BEGINNING_AT_NOTHING(
                 new Patch(GIVEN, "ledger::watermark", "_ -> 0L"), "aNewLeaderTakesAllThatIsCommittedForGivenOut"),
+        A_NEW_LEADER_CONFIRMING_AT_ONCE(
+                new Patch(KEEPER, "!hasReached(pastEarlierLeaders(request))", "false"),
+                "aNewLeaderTakesAllThatIsCommittedForGivenOut"),
         BEGINNING_AT_A_WATERMARK_IN_DOUBT(
                 new Patch(KEEPER, "isCertain(id) &&", ""), "restoredControllersConfirmNoneBelowTheOneThatTheyForgot"),
         OUTLASTING_A_DOUBT(

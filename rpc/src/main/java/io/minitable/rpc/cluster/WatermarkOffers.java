@@ -43,6 +43,14 @@ public final class WatermarkOffers {
     /** Further confirmations wait, and share their requests. */
     private static final int REQUESTS_IN_FLIGHT = 8;
 
+    /**
+     * A refusal costs a second attempt. A gateway that is overloaded, or much further from the keeper than the others, gets many, and
+     * so takes no offers while more than this share of the recent ones was refused.
+     */
+    private static final double MOST_REFUSED = 0.25;
+
+    private static final int REMEMBERED_OUTCOMES = 16;
+
     private final Environment environment;
     private final Loop loop;
     private final Cluster cluster;
@@ -59,6 +67,7 @@ public final class WatermarkOffers {
     private final SequencedMap<WatermarkRequest, CompletableFuture<WatermarkReading>> unsent = new LinkedHashMap<>();
 
     private int inFlight;
+    private volatile double refusedShare;
 
     /** One table's offer, and the message that brought it. */
     private record Received(TableWatermark table, WatermarkReply message, long atNanos) {}
@@ -107,6 +116,7 @@ public final class WatermarkOffers {
         this.refused = outcomes("refused");
         environment.rpc().receive(KeeperMethods.OFFER, this::take);
         loop.every(WATCH_INTERVAL, () -> {
+            noteOutcome(false);
             watched.clear();
             received.values().removeIf(this::isOld);
         });
@@ -117,6 +127,12 @@ public final class WatermarkOffers {
                 .description("Watermarks that queries began at before the keeper had confirmed them")
                 .tag("outcome", outcome)
                 .register(environment.meters());
+    }
+
+    /** Each second counts as a confirmation, so that offers are tried again. */
+    private void noteOutcome(boolean isRefusal) {
+        double share = refusedShare;
+        refusedShare = share + ((isRefusal ? 1 : 0) - share) / REMEMBERED_OUTCOMES;
     }
 
     private void take(WatermarkReply message) {
@@ -136,6 +152,9 @@ public final class WatermarkOffers {
             return Optional.empty();
         }
         watch(tableIds);
+        if (refusedShare > MOST_REFUSED) {
+            return Optional.empty();
+        }
         WatermarkReply.Builder all = WatermarkReply.newBuilder();
         var watermarks = new LongSummaryStatistics();
         for (long tableId : tableIds) {
@@ -183,12 +202,15 @@ public final class WatermarkOffers {
                     }
                     return unsent.computeIfAbsent(request, _ -> new CompletableFuture<>());
                 })
-                .thenApply(reading -> {
-                    boolean stands = reading.reply().getTablesCount() > 0
-                            && reading.reply().getCatalogVersion() == used.version();
-                    (stands ? confirmed : refused).increment();
-                    return Optional.of(reading).filter(_ -> stands);
-                });
+                .thenApplyAsync(
+                        reading -> {
+                            boolean stands = reading.reply().getTablesCount() > 0
+                                    && reading.reply().getCatalogVersion() == used.version();
+                            (stands ? confirmed : refused).increment();
+                            noteOutcome(!stands);
+                            return Optional.of(reading).filter(_ -> stands);
+                        },
+                        loop);
     }
 
     private void send() {
