@@ -56,6 +56,26 @@ On 20 million rows a shard that can outlast the 30 s that a build is given, and 
 
 Now a lost call is followed by a probe. A server that answers is asked again under the query's id, and goes on with the work that it has begun. Only one that does not makes a suspect.
 
+## All together, on one machine
+
+`bench/twenty-shards.py small --seconds 25 --stages steady,steady,paused --analysts 600 --distinct-counts 1` ran on a quiet machine of 32 cores. Old and new alternated, with the same three seeds.
+"After" is d74b7a4f with only the changes of this page but for the scan's pace, and with [digests](digests.md), the [warm heap](collectors.md#a-heap-that-stays-warm) and the exchange's new limit. They were not timed apart.
+No run had a miss, and all 38 distinct counts agreed with first scans. PostgreSQL checked nothing. Times are in ms.
+
+| | before | after |
+| --- | --- | --- |
+| the first 25 s, saturated: dashboard p99 | 11,928; 10,289; 10,617 | 7,340; 8,782; 8,323 |
+| its age p99 at 1% | 2,703; 2,703; 2,245 | 2,458; **3,228; 2,982** |
+| the next 25 s: dashboard p99 | 139; 168; 123 | 124; 132; 122 |
+| its age p99 | 80; 86; 92 | 83; **100**; 86 |
+| its cores: gateways | 1.42; 1.46; 1.47 | 1.34; 1.44; 1.31 |
+| its cores: sample servers | 3.61; 3.71; 3.57 | **3.91; 3.80; 3.84** |
+| paused: age p99 | 251; 766; 301 | 309; 618; 328 |
+| paused: dashboard p99 | 436; 623; 586 | 426; 664; 692 |
+
+A cold cluster's dashboards are a quarter quicker, gateways use about 6% less CPU, and sample servers 6% more, probably for the digests. The rest is within the noise.
+Shards of 100,000 rows on loopback have neither long copies nor slow wake-ups, so this shows little more than what the changes cost.
+
 ## What stands in the way
 
 - **A difference costs about 20 µs for each block,** whatever has changed: 7 ms for two seconds of changes in the process above. Two fifths of that is the search for crossing rows, and the rest is flat, mostly cache misses. With 3,000 analysts that is about two cores of each server.
