@@ -71,3 +71,10 @@ That holds where all become slow within 30 ms: twelve seeds had no election. If 
 
 It cannot hold there. Until the second server is slow, the run is the same as one in which only the first is, and that one must be deposed within about 150 ms. The watch for silence, which 0.5 had, elects in those runs too.
 So the `@KnownBug` stays. Its servers now begin 133 ms apart, since with random onsets it passed on some seeds by luck.
+
+## What stands in the way
+
+**A death among servers that are sometimes starved.** With latencies of up to 6 ms, and each server starved for 3% of the time, 24 seeds gave a median of 264 ms, and 513, 643 and 971 at worst (b7139e26).
+The group then needs both survivors, so their stalls count too. We guessed at a follower that is patient after its own hiccup, and let two others' suspicion overrule that. It changed nothing, since the verdict of lateness already covers that case, and it was not kept.
+
+**Crowded cores delay a verdict.** Where most servers' peaks are over a half, a trace showed it 150 to 250 ms into the fault, where calm servers take 90.
