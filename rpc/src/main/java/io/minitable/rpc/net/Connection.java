@@ -162,6 +162,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 channel.write(buffer).addListener(_ -> countUnsent(-bytes));
             }
             channel.flush();
+            if (mayWait()) {
+                Transport.delayAcknowledgement(channel);
+            }
         }
     }
 

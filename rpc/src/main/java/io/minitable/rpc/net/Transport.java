@@ -35,6 +35,20 @@ public record Transport(
             : new Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
 
     /**
+     * Has the kernel hold the acknowledgement of what comes next for 40 ms, in case a request can carry it. It would do that by itself only
+     * until the first time that none came. Only a native socket can.
+     */
+    static void delayAcknowledgement(Channel channel) {
+        try {
+            if (channel instanceof EpollSocketChannel socket) {
+                socket.config().setTcpQuickAck(false);
+            }
+        } catch (ChannelException closed) {
+            // Nothing more will come.
+        }
+    }
+
+    /**
      * Whether the kernel has got data to the peer lately, which only a native socket can tell. It calls a socket writable
      * again only after a third of its buffer has gone, and that may be over a megabyte.
      */
