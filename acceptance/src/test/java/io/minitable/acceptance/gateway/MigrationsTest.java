@@ -128,6 +128,11 @@ class MigrationsTest {
         sql.refuses("23502", "UPDATE keyed SET id = NULL WHERE id = 1");
         sql.refuses("0A000", "INSERT INTO keyed VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 7");
         sql.refuses("0A000", "UPDATE loose SET _rowid = gen_random_uuid()");
+        sql.refuses("0A000", "UPDATE keyed SET id = 0 WHERE id = 1 RETURNING _commit_ts");
+        sql.refuses(
+                "0A000",
+                "BEGIN; INSERT INTO keyed VALUES (8); UPDATE keyed SET id = 9, name = _commit_ts WHERE id = 8");
+        sql.run("ROLLBACK");
         assertThat(sql.run("UPDATE keyed SET id = 0 WHERE id = 99")).isZero();
         try (PreparedStatement move = sql.prepare("UPDATE keyed SET id = ? WHERE id = ?")) {
             assertThat(Sql.update(move, 5, 1) + Sql.update(move, 0, 5)).isEqualTo(2);

@@ -58,10 +58,11 @@ final class Generations {
     /** A successor that has a primary key in its place lacks that column. */
     private void requireNoViewOfHiddenKey(TableDescriptor old, TableDescriptor successor) {
         List<Integer> key = old.getSchema().getKeyColumnsList();
-        if (!key.equals(successor.getSchema().getKeyColumnsList())) {
-            Views.requireUnread(
-                    "the hidden key of table " + old.getName(),
-                    store.catalog().views().readersOf(old.getName(), key.getFirst()));
+        List<String> readers = store.catalog().views().readersOf(old.getName(), key.getFirst());
+        if (!key.equals(successor.getSchema().getKeyColumnsList()) && !readers.isEmpty()) {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "view " + readers.getFirst() + " reads the hidden key of table " + old.getName(),
+                    "Drop that view first.");
         }
     }
 

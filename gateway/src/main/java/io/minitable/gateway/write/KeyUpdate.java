@@ -11,6 +11,7 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundWrite;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +31,10 @@ final class KeyUpdate {
      * Runs the statement in the session's block, or else in one of its own. Outside a block it could not be run again on only those rows
      * that a rival has changed, as other statements are, since two of its rows may depend on each other. So it starts over.
      */
-    static Result inSomeBlock(StatementContext context, Supplier<Result> statement) {
+    static Result inSomeBlock(StatementContext context, BoundWrite write, Supplier<Result> statement) {
+        if (Returning.needsTimestamp(write)) {
+            throw Errors.unsupported("RETURNING _commit_ts from an UPDATE of a key", "Read it afterwards.");
+        }
         if (context.isInBlock()) {
             return statement.get();
         }
@@ -60,10 +64,12 @@ final class KeyUpdate {
         List<Scalar> outputs = new ArrayList<>(stored);
         update.assignments().forEach(assignment -> outputs.add(assignment.value()));
 
+        var rule = new RowRule(write, List.of(update.condition()), update.assignments(), List.of());
+
         try (Spool deletions = Spool.of(context);
                 Spool insertions = Spool.of(context)) {
             try (Rows rows =
-                    context.computeChanges(Expressions.select(write, write.target(), update.condition(), outputs))) {
+                    rule.scan(context, Expressions.select(write, write.target(), update.condition(), outputs))) {
                 for (@Nullable Object[] computed = rows.next(); computed != null; computed = rows.next()) {
                     List<@Nullable Object> row = Arrays.asList(
                             Arrays.copyOf(computed, schema.columns().size()));

@@ -135,9 +135,14 @@ final class RowRule {
     }
 
     private void scan(StatementContext context, BoundQuery query, Consumer<Change> sink) {
-        try (Rows rows = readsTimestamp ? context.compute(query) : context.computeChanges(query)) {
+        try (Rows rows = scan(context, query)) {
             changes(rows, sink);
         }
+    }
+
+    /** Starts a query that computes the rule. The transaction's own rows may take part unless it needs their commit timestamps. */
+    Rows scan(StatementContext context, BoundQuery query) {
+        return readsTimestamp ? context.compute(query) : context.computeChanges(query);
     }
 
     private void changes(Rows computed, Consumer<Change> sink) {

@@ -58,7 +58,9 @@ public final class Writes {
                 context.repeatOnlyIn(later -> (!written.columns().isEmpty() || keepsPositions(write.table(), later))
                         && Trees.scans(insert.source()).stream().allMatch(scan -> keepsPositions(scan.table(), later)));
             }
-            return write.changesKey() ? KeyUpdate.inSomeBlock(context, () -> run(context, write)) : run(context, write);
+            return write.changesKey()
+                    ? KeyUpdate.inSomeBlock(context, write, () -> run(context, write))
+                    : run(context, write);
         });
     }
 

@@ -7,6 +7,7 @@ import static io.minitable.tablet.Requests.value;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Sampling;
@@ -20,6 +21,7 @@ import io.minitable.tablet.Requests;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.storage.MemoryStore;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two halves of a split, of which the left absorbs the right. */
@@ -86,6 +88,33 @@ class AbsorptionTest {
         absorb(freezeAndErase(Long.MAX_VALUE));
 
         assertThat(StoredTablets.load(store).getFirst().completeFrom(sites)).hasValue(200);
+    }
+
+    @Test
+    void aCellIsCompleteOnlyFromWhenBothHalvesLoggedItAgain() {
+        CellSet first = CellSet.of(IntStream.of(0));
+        leaveOut(left, 2, first);
+        leaveOut(right, 2, first);
+        assertThat(left.tablet.completeFrom(HashBand.ALL, CellSet.NONE)).isEmpty();
+        left.tick(50);
+        leaveOut(left, 3, CellSet.NONE);
+        assertThat(left.tablet.completeFrom(HashBand.ALL, CellSet.NONE)).hasValue(50);
+        right.write(200, request(1, 1, put(MIDDLE, "a")));
+
+        absorb(freezeAndErase(Long.MAX_VALUE));
+
+        Tablet merged = StoredTablets.load(store).getFirst();
+        assertThat(merged.completeFrom(HashBand.ALL, CellSet.NONE)).hasValue(200);
+        assertThat(merged.completeFrom(HashBand.ALL, first)).hasValue(10);
+        assertThat(merged.unsampledCells()).isEqualTo(CellSet.NONE);
+    }
+
+    private static void leaveOut(TabletDriver driver, long catalogVersion, CellSet cells) {
+        driver.apply(TabletCommand.newBuilder()
+                .setCapture(TabletCommand.Capture.newBuilder()
+                        .setCatalogVersion(catalogVersion)
+                        .setLastHash(-1L)
+                        .setUnsampledCells(cells.bits())));
     }
 
     @Test
