@@ -31,8 +31,8 @@ final class CellHashes {
         this.block = block;
         this.column = column;
         this.isNumeric = block.type(column.id()).kind() == ColumnType.Kind.NUMERIC;
-        this.cells = new long[Math.min(rowCount, BATCH_ROWS)];
-        this.keys = new long[cells.length];
+        this.cells = Heap.longs(Math.min(rowCount, BATCH_ROWS));
+        this.keys = Heap.longs(cells.length);
         this.entries = Heap.longs(
                 block.column(column.id()) instanceof CodedColumn coded
                                 && coded.codes().max() < 2L * rowCount
