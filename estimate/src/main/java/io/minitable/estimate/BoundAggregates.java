@@ -141,7 +141,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Growth growth = growthOf(aggregate);
         Optional<Histogram> table = surveyOf(aggregate, growth);
         Growth.Reach reach = isLow ? growth.below() : growth.above();
-        if (reach == Growth.Reach.UNKNOWN && hasOnlyLimits(aggregate)) {
+        if (hasOnlyLimits(aggregate, growth, reach)) {
             return withinLimit(aggregate, formula);
         }
         boolean isOfWholeSites = isOfWholeSites(reach);
@@ -200,19 +200,27 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         return lacksRows ? Numbers.onlyIf(Reals.compare(extreme, ">=", 0), bound) : bound;
     }
 
-    private boolean hasOnlyLimits(Aggregate aggregate) {
-        return scaling.isBySite(rows)
-                ? !scaling.hasSitesOfAnySize(rows)
-                : scaling.inquiry().isGauged()
-                        && GrowthReader.isUntracked(aggregate.arguments().getFirst(), rows, scaling.inquiry());
+    /** Whether tails and surveys cannot bound this side even once they are at hand. No survey has another table's columns, such as a discount. */
+    private boolean hasOnlyLimits(Aggregate aggregate, Growth growth, Growth.Reach reach) {
+        boolean isUnknown = reach == Growth.Reach.UNKNOWN;
+        if (scaling.isBySite(rows)) {
+            return isUnknown && !scaling.hasSitesOfAnySize(rows);
+        }
+        boolean lacksSurvey = reach != Growth.Reach.NONE
+                && !growth.columns().isEmpty()
+                && Survey.of(rows, aggregate, growth.columns()).isEmpty();
+        return scaling.inquiry().isGauged()
+                && (lacksSurvey
+                        || (isUnknown && GrowthReader.isUntracked(aggregate.arguments().getFirst(), rows, scaling.inquiry())));
     }
 
     /** No tail shows the argument's outliers. So the few rows that a sample may lack are taken to lie at the {@link Limits} of the source. */
     private Scalar withinLimit(Aggregate aggregate, Formula formula) {
         Scalar limit = scaling.kinds().limits().of(aggregate.arguments().getFirst(), aggregate.side());
         if (Scalars.isNull(limit)) {
-            scaling.note(Caveat.UNKNOWN_TAIL);
-            return scaling.missingIntervals().untrackedBound(aggregate);
+            // Limits come with the tails, and halves must not stand in for those meanwhile.
+            Scalar open = withoutTail(aggregate);
+            return scaling.inquiry().lacksTails() ? open : scaling.missingIntervals().untrackedBound(aggregate);
         }
         boolean isSum = formula != Formula.AVERAGE;
         Sampled values = sampled(aggregate);

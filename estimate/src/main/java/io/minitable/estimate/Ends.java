@@ -225,11 +225,13 @@ final class Ends {
             Function<Side, Scalar> at = end -> strictly(value, List.of(ofValue(first, end), ofValue(last, end)));
             return choose(compare(isPoint(last) ? last : first, ">=", 0), at.apply(side), at.apply(opposite(side)));
         }
+        // A positive factor stretches an end most by its own same end if that is positive too, and else by its other.
+        Scalar end = ofValue(first, side);
+        Function<Side, Scalar> with = other -> strictly(value, List.of(end, ofValue(last, other)));
+        Side alike = isQuotient ? opposite(side) : side;
         return onlyIf(
-                all(
-                        compare(ofValue(first, Side.LOW), ">=", 0),
-                        compare(ofValue(last, Side.LOW), isQuotient ? ">" : ">=", 0)),
-                strictly(value, List.of(ofValue(first, side), ofValue(last, isQuotient ? opposite(side) : side))));
+                compare(ofValue(last, Side.LOW), isQuotient ? ">" : ">=", 0),
+                choose(compare(end, ">=", 0), with.apply(alike), with.apply(opposite(alike))));
     }
 
     /** A change of zone keeps the order of times, but for those just inside an end where the clocks were changed. */

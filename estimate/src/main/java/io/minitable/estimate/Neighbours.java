@@ -1,5 +1,8 @@
 package io.minitable.estimate;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.TimeFields;
@@ -80,22 +83,25 @@ final class Neighbours {
         });
     }
 
+    /** The same window, with the same offset if it has one, of another number. */
+    static Window sameOf(Window window, Scalar number) {
+        Aggregate function = window.function();
+        Scalar[] arguments = Stream.concat(
+                        Stream.of(number), function.arguments().stream().skip(1))
+                .toArray(Scalar[]::new);
+        return (Window) Aggregates.inPlaceOf(window, Aggregates.call(function.name(), null, SqlType.DOUBLE, arguments));
+    }
+
     /**
-     * A number that is above zero where the source may have other groups in a frame of so many preceding ones. It is empty for any other frame.
+     * A number that is above zero where the source may have other groups on the way to a neighbour, or in a frame of so many preceding ones. It
+     * is empty for any other frame.
      *
      * @param isCalendar whether the rows are the source's, whichever groups they are joined to
      */
     static Optional<Scalar> lackOf(
             Window window, Relation groups, boolean isCalendar, Function<Window, Variable> columnOf) {
-        Frame<Scalar> frame = window.frame();
-        Scalar preceding = frame == null ? null : frame.start().offset();
-        if (frame == null
-                || frame.unit() != Frame.Unit.ROWS
-                || frame.exclusion() != Frame.Exclusion.NO_OTHERS
-                || frame.end().position() != Frame.Position.CURRENT_ROW
-                || preceding == null
-                || window.order().size() != 1
-                || window.order().getFirst().descending()) {
+        boolean picksOne = Figures.PICKING.contains(window.function().name());
+        if (window.order().size() != 1 || !(picksOne || trails(window))) {
             return Optional.empty();
         } else if (isCalendar) {
             return Optional.of(Reals.ZERO);
@@ -105,6 +111,15 @@ final class Neighbours {
         Function<Aggregate, Scalar> ofFrame =
                 function -> columnOf.apply((Window) Aggregates.inPlaceOf(window, function));
         return stepOf(key, definitions).map(step -> {
+            if (picksOne) {
+                Scalar distance = Reals.minus(numberOf(key), columnOf.apply(sameOf(window, numberOf(key))));
+                Scalar offset = Iterables.get(window.function().arguments(), 1, Reals.ONE);
+                return Reals.minus(
+                        Reals.call("abs", Reals.over(distance, step)),
+                        Reals.plus(Reals.call("abs", offset), Numbers.real(LONGEST_STEP - 1)));
+            }
+            Scalar preceding =
+                    requireNonNull(requireNonNull(window.frame()).start().offset());
             // A frame is short by right only where a condition lets no earlier key pass.
             Scalar steps = startOf(key, definitions, groups)
                     .map(start -> Reals.call(
@@ -120,6 +135,16 @@ final class Neighbours {
                             Reals.call("abs", Reals.minus(others, steps))),
                     Numbers.real(LONGEST_STEP - 1));
         });
+    }
+
+    private static boolean trails(Window window) {
+        Frame<Scalar> frame = window.frame();
+        return frame != null
+                && frame.unit() == Frame.Unit.ROWS
+                && frame.exclusion() == Frame.Exclusion.NO_OTHERS
+                && frame.end().position() == Frame.Position.CURRENT_ROW
+                && frame.start().offset() != null
+                && !window.order().getFirst().descending();
     }
 
     /** What a key is at the lower end of a condition on the one column that it rises with. */

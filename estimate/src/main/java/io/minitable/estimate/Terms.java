@@ -23,7 +23,6 @@ import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.Variables;
-import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -167,7 +166,7 @@ final class Terms {
             case Windowing windowing
             when values.get(column) instanceof Window window ->
                 total(window, windowing, column)
-                        .or(() -> trailing(window, windowing, column))
+                        .or(() -> ofNeighbours(window, windowing, column))
                         .orElse(Term.open(column));
             case SetOperation union when union.all() && union.operator() == SetOperator.UNION -> ofUnion(union, column);
             case null, default -> Term.open(column);
@@ -255,11 +254,12 @@ final class Terms {
                 });
     }
 
-    /** A sum or an average of the last few groups' figures lies between the same of their bounds, if the source has no other group among them. */
-    private Optional<Term> trailing(Window window, Windowing windowing, Variable column) {
+    /** A window that rises with nearby groups' figures lies between the same window of their bounds, if the source has no other group among them. */
+    private Optional<Term> ofNeighbours(Window window, Windowing windowing, Variable column) {
         Aggregate function = window.function();
         var known = new Definitions(values);
-        if (!Set.of("sum", "avg").contains(function.name())
+        if (!Set.of("sum", "avg", "lag", "lead").contains(function.name())
+                || function.arguments().size() > 2
                 || function.filter() != null
                 || function.side() != Side.ESTIMATE
                 || !Numbers.isNumber(window.type())
@@ -283,8 +283,7 @@ final class Terms {
                                 Numbers.real(side == Side.LOW ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
                         Scalar ofGroup = Reals.call(
                                 "coalesce", new BoundArithmetic(this, rewriter.rate()).bound(side, figure), open);
-                        Variable folded = columnOf.apply((Window) Aggregates.inPlaceOf(
-                                window, Aggregates.call(function.name(), null, SqlType.DOUBLE, ofGroup)));
+                        Variable folded = columnOf.apply(Neighbours.sameOf(window, ofGroup));
                         return Formula.OPENED.call(side, Reals.ONE, List.of(folded, lack));
                     };
                     return new Term(column, bound.apply(Side.LOW), bound.apply(Side.HIGH), null)

@@ -182,6 +182,39 @@ class RoughAnswersTest extends OnShops {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT online, sum(score * (1 - c.id / 20.0::float8)) FROM sales JOIN calendar c ON c.id = day GROUP BY 1 ORDER BY 1",
+                "SELECT online, avg((score - 15) / (1 + c.id / 10.0::float8)) FROM sales LEFT JOIN calendar c ON c.id = day GROUP BY 1 ORDER BY 1",
+                "SELECT aisle / 8, sum(score) / lag(sum(score)) OVER (ORDER BY aisle / 8) FROM sales GROUP BY 1 ORDER BY 1"
+            })
+    void amountsHaveBoundsBesideADimensionsColumnAndBesideTheirNeighbours(String sql) {
+        assertThat(number(automatic(sql).get(1).getLast()))
+                .isCloseTo(number(tables.run(sql, null, 1).get(1).getLast()), withPercentage(5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT online, sum(prize * (1 - c.id / 20.0::float8)) FROM sales JOIN calendar c ON c.id = day GROUP BY 1",
+                "SELECT online, sum(score * (1 + 1e6 * (c.id / 6))) FROM sales JOIN calendar c ON c.id = day GROUP BY 1",
+                "SELECT region, sum(prize) / lag(sum(prize)) OVER (ORDER BY region) FROM sales GROUP BY 1"
+            })
+    void thoseBoundsAllowForTheOutliersOfEitherTable(String sql) {
+        assertRefusedUnderBest(sql, "within 25%");
+    }
+
+    @Test
+    void aNeighbourHasNoBoundsAcrossAGap() {
+        var rows = tables.run(
+                "SELECT minitable_high(lag(count(*), 2) OVER (ORDER BY aisle)) FROM sales WHERE aisle < 7 AND aisle <> 3 GROUP BY aisle ORDER BY aisle",
+                "20%",
+                1);
+
+        assertThat(column(rows, 0).stream().map(Objects::isNull)).containsExactly(true, true, false, true, true, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT region, sum(prize) / lag(sum(prize), 1, sum(prize)) OVER (ORDER BY region) FROM sales GROUP BY 1",
                 "SELECT word, sum(prize) FROM sales, regexp_split_to_table(region || ' x', ' ') word GROUP BY 1",
                 "SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY day) t",

@@ -54,6 +54,7 @@ SELECT till, sum(prize) FROM sales GROUP BY 1;
 SELECT till % 100, avg(prize) FROM sales GROUP BY 1;
 SELECT till % 100, sum(price) / sum(score) FROM sales GROUP BY 1;
 SELECT till % 100, count(DISTINCT brand) FROM sales GROUP BY 1;
+SELECT till % 100, sum(prize) - lag(sum(prize)) OVER (ORDER BY till % 100) FROM sales GROUP BY 1;
 
 -- panels: each is asked under auto, of 1% and 10%, by a user who may not read the source.
 SELECT count(*) FROM sales;
@@ -131,6 +132,8 @@ SELECT word, avg(CASE WHEN prize > 100 THEN 10 * prize ELSE prize END) FROM sale
 SELECT aisle, avg(sum(prize)) OVER (ORDER BY aisle ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM sales GROUP BY 1;
 SELECT aisle, count(*)::float8 / lag(count(*), 1, 5000) OVER (ORDER BY aisle) FROM sales GROUP BY 1;
 SELECT region, avg((jsonb_build_object('n', moment) ->> 'n')::int) FROM sales GROUP BY 1;
+SELECT region, sum(score * (1 - calendar.id / 20.0::float8)) FROM sales JOIN calendar ON calendar.id = day GROUP BY 1;
+SELECT aisle, sum(prize * (1 - calendar.id / 20.0::float8)) FROM sales JOIN calendar ON calendar.id = day GROUP BY 1;
 
 -- halves: no formula has bounds for these. Each is asked under best, with its error.
 SELECT word, count(*) FROM sales, regexp_split_to_table(till % 30 || ' ' || shop % 30, ' ') word GROUP BY 1;
