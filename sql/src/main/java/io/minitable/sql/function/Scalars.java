@@ -129,8 +129,9 @@ public final class Scalars {
         if (test.test(scalar)) {
             return true;
         }
-        for (Scalar child : scalar.children()) {
-            if (contains(child, test)) {
+        List<Scalar> children = scalar.children();
+        for (int i = 0; i < children.size(); i++) {
+            if (contains(children.get(i), test)) {
                 return true;
             }
         }

@@ -70,7 +70,12 @@ public final class Trees {
 
     /** Replaces each part of an expression, from the leaves up, short of the inside of a subquery. */
     public static Scalar replace(Scalar scalar, UnaryOperator<Scalar> replacer) {
-        return replacer.apply(scalar.map(child -> replace(child, replacer)));
+        return new UnaryOperator<Scalar>() {
+            @Override
+            public Scalar apply(Scalar part) {
+                return replacer.apply(part.map(this));
+            }
+        }.apply(scalar);
     }
 
     /** Replaces variables by their definitions, in an expression that has no subquery. */
@@ -98,7 +103,8 @@ public final class Trees {
 
     /** Replaces the operator's inputs and the relations of its subqueries. */
     public static Relation mapChildren(Relation relation, UnaryOperator<Relation> mapper) {
-        return mapSubqueries(relation, mapper).map(mapper, scalar -> scalar);
+        return (hasScalar(relation, Subquery.class::isInstance) ? mapSubqueries(relation, mapper) : relation)
+                .map(mapper, scalar -> scalar);
     }
 
     /** Replaces every operator, from the leaves up. */
@@ -155,7 +161,12 @@ public final class Trees {
 
     /** Whether any part of the operator's own expressions passes the test. */
     public static boolean hasScalar(Relation operator, Predicate<Scalar> test) {
-        return operator.scalars().stream().anyMatch(scalar -> Scalars.contains(scalar, test));
+        for (Scalar scalar : operator.scalars()) {
+            if (Scalars.contains(scalar, test)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static List<Scan> scans(Relation relation) {

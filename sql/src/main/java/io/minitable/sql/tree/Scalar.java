@@ -13,12 +13,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Scalar {
     SqlType type();
 
-    /** A copy with each direct operand replaced. It does not enter the relation of a {@link Subquery}. */
+    /**
+     * The expression with each direct operand replaced. It does not enter the relation of a {@link Subquery}. The common kinds give back
+     * themselves if no operand has changed, since otherwise all the calls above them are copied and resolved again.
+     */
     default Scalar map(UnaryOperator<Scalar> mapper) {
         return this;
     }
 
     default List<Scalar> children() {
+        if (this instanceof Variable || this instanceof Constant) {
+            return List.of();
+        }
         List<Scalar> children = new ArrayList<>();
         Scalar _ = map(child -> {
             children.add(child);
@@ -74,8 +80,15 @@ public sealed interface Scalar {
     /** A conversion that does not depend on the time zone; those that do are calls. */
     record Cast(Scalar value, SqlType type) implements Scalar {
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public Cast map(UnaryOperator<Scalar> mapper) {
-            return new Cast(mapper.apply(value), type);
+            Scalar mapped = mapper.apply(value);
+            return mapped == value ? this : new Cast(mapped, type);
+        }
+
+        @Override
+        public List<Scalar> children() {
+            return List.of(value);
         }
     }
 
@@ -133,15 +146,14 @@ public sealed interface Scalar {
             SqlType type)
             implements Scalar {
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public Aggregate map(UnaryOperator<Scalar> mapper) {
-            return new Aggregate(
-                    name,
-                    Mapping.all(arguments, mapper),
-                    distinct,
-                    filter == null ? null : mapper.apply(filter),
-                    SortKey.mapAll(order, mapper),
-                    side,
-                    type);
+            List<Scalar> newArguments = Mapping.all(arguments, mapper);
+            Scalar newFilter = filter == null ? null : mapper.apply(filter);
+            List<SortKey> newOrder = SortKey.mapAll(order, mapper);
+            return newArguments == arguments && newFilter == filter && newOrder == order
+                    ? this
+                    : new Aggregate(name, newArguments, distinct, newFilter, newOrder, side, type);
         }
 
         /** Whether its result shows the order of its rows, and it names none. */
