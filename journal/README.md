@@ -143,6 +143,7 @@ specification that it was built to. None of them is in this repository.
 - [Near ties are a limit of the design](near-ties.md)
 - [Judging by cell, and the rate `best`](judging-by-cell.md)
 - [Intervals from halves of the sample](intervals-from-halves.md)
+- [`auto` and `best` on unseen questions, in Superset, and under dashboards](unseen-questions-and-superset.md)
 - [Estimates from samples by site](estimates-by-site.md)
 - [Columns generated from the key](generated-columns.md)
 - [Looking keys up in joins](drilling-down.md)

@@ -40,7 +40,7 @@ def main(file: str, port: str) -> None:
         sql = " ".join((query.get("sql") or "").split())
         if query.get("error"):
             outcome = "refused: " + query["error"].splitlines()[0]
-        elif "chart" not in query or "(" not in sql.partition(" FROM ")[0]:
+        elif query["step"] == "first" or "chart" not in query or "(" not in sql.partition(" FROM ")[0]:
             outcome = f"{query.get('rows')} rows"
         else:
             outcome = compared(fetch(best, sql), fetch(source, sql))

@@ -35,10 +35,14 @@ async function main() {
     await page.fill("#password", "analyst");
     await page.keyboard.press("Enter");
     await page.waitForURL(/welcome/);
-    await picture("all", async () => {
+    const open = async () => {
       await page.goto(`${superset}/superset/dashboard/crawl/`);
       await page.getByText("Latest 5xx").waitFor();
-    });
+    };
+    await picture("first", open);
+    // A sum is refused until its column has been scanned.
+    await page.waitForTimeout(60_000);
+    await picture("all", open);
     await picture("filtered", async () => {
       await page.locator(".ant-select-selector").first().click();
       await page.keyboard.type("fi");
