@@ -211,7 +211,9 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
                 && Survey.of(rows, aggregate, growth.columns()).isEmpty();
         return scaling.inquiry().isGauged()
                 && (lacksSurvey
-                        || (isUnknown && GrowthReader.isUntracked(aggregate.arguments().getFirst(), rows, scaling.inquiry())));
+                        || (isUnknown
+                                && GrowthReader.isUntracked(
+                                        aggregate.arguments().getFirst(), rows, scaling.inquiry())));
     }
 
     /** No tail shows the argument's outliers. So the few rows that a sample may lack are taken to lie at the {@link Limits} of the source. */
@@ -220,7 +222,9 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         if (Scalars.isNull(limit)) {
             // Limits come with the tails, and halves must not stand in for those meanwhile.
             Scalar open = withoutTail(aggregate);
-            return scaling.inquiry().lacksTails() ? open : scaling.missingIntervals().untrackedBound(aggregate);
+            return scaling.inquiry().lacksTails()
+                    ? open
+                    : scaling.missingIntervals().untrackedBound(aggregate);
         }
         boolean isSum = formula != Formula.AVERAGE;
         Sampled values = sampled(aggregate);

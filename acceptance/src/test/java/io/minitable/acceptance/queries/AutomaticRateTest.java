@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.DoubleSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -450,17 +449,48 @@ class AutomaticRateTest {
     }
 
     @Test
-    void keysThatASampleShowsToBeManyAreNotCountedAtTheSource() throws SQLException {
-        DoubleSupplier pages = () -> cluster.nodes(RoleName.TABLET).stream()
+    void aNewFilterSkipsTheSamplesThatWereTooSmallForAllItsLikes() throws SQLException {
+        String panel = "SELECT count(*) + 2 FROM numbers WHERE weight = ";
+        LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            for (int weight = 1; weight <= 4; weight++) {
+                analyst.assertFails(panel + weight, "0A000", "the least error is");
+            }
+            double plans = TestCluster.metric(gateway, "minitable_gateway_sample_plans");
+
+            analyst.assertFails(panel + 5, "0A000", "the least error is");
+
+            assertThat(TestCluster.metric(gateway, "minitable_gateway_sample_plans"))
+                    .isEqualTo(plans + 1);
+        }
+    }
+
+    private static double pagesOfSource() {
+        return cluster.nodes(RoleName.TABLET).stream()
                 .mapToDouble(node -> TestCluster.metric(node, "minitable_tablet_query_page_seconds_count"))
                 .sum();
+    }
+
+    @Test
+    void aListThatCannotFillItsLimitIsRefusedWithoutAScan() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
-            double before = pages.getAsDouble();
+            double pages = pagesOfSource();
+
+            analyst.assertFails("SELECT id FROM numbers WHERE weight = 7 LIMIT 50000", "0A000", "fewer than the LIMIT");
+
+            assertThat(pagesOfSource()).isEqualTo(pages);
+        }
+    }
+
+    @Test
+    void keysThatASampleShowsToBeManyAreNotCountedAtTheSource() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            double before = pagesOfSource();
             assertThat(rateOf(analyst, TOTAL + " WHERE id < 80000")).isEqualTo("10%");
-            assertThat(pages.getAsDouble()).isEqualTo(before);
+            assertThat(pagesOfSource()).isEqualTo(before);
 
             assertThat(rateOf(analyst, TOTAL + " WHERE id < 50500")).isEqualTo("10%");
-            assertThat(pages.getAsDouble()).isGreaterThan(before);
+            assertThat(pagesOfSource()).isGreaterThan(before);
         }
     }
 

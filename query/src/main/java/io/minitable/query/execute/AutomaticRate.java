@@ -13,6 +13,7 @@ import io.minitable.estimate.Estimates;
 import io.minitable.estimate.GaugedQuery;
 import io.minitable.estimate.PartialAnswers;
 import io.minitable.estimate.Refusal;
+import io.minitable.estimate.statistics.Counts;
 import io.minitable.query.execute.RateMemory.Answerer;
 import io.minitable.query.execute.RateMemory.Choice;
 import io.minitable.query.fetch.ScanTooLarge;
@@ -52,6 +53,9 @@ final class AutomaticRate {
     /** That of similar queries, for a panel that has none of its own yet. */
     private final Supplier<RateMemory> similar;
 
+    /** That of the panel's family, if no similar query has been answered either. */
+    private final Supplier<RateMemory> family;
+
     private final Supplier<GaugedQuery> gauged;
     private final QueryContext context;
     private final ReadSettings.Auto auto;
@@ -67,6 +71,9 @@ final class AutomaticRate {
     private boolean hasFewKeys;
     private boolean hasAskedSource;
 
+    /** Whether a sample has shown that too few rows match to fill the query's {@code LIMIT}, so that no scan would stop early. */
+    private boolean isLimitOutOfReach;
+
     /** What a choice asks of its gateway. */
     interface Reads {
         /** Those of the rates that every sampled table of the query can be read at now. */
@@ -77,6 +84,9 @@ final class AutomaticRate {
 
         /** See {@link ExactQuery#isNarrow}. */
         boolean isNarrow(boolean mayLookUp, QueryContext context);
+
+        /** Fails with {@link ScanTooLarge} at once if the query would without its {@code LIMIT}. */
+        void requireScannableToTheEnd();
 
         /** An exact answer. It has a watermark unless the samples are stuck. */
         Answer source();
@@ -120,6 +130,7 @@ final class AutomaticRate {
                 settings.markStale() ? Duration.ZERO : settings.maxStaleness());
         this.memory = query.panel().rateUnder(terms);
         this.similar = Suppliers.memoize(() -> query.similar().rateUnder(terms));
+        this.family = Suppliers.memoize(() -> query.family().rateUnder(terms));
         this.query = query;
         this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query.bound()));
         this.context = context;
@@ -142,6 +153,7 @@ final class AutomaticRate {
         return memory.choice()
                 .or(() -> similar.get().choice())
                 .map(Choice::rate)
+                .or(() -> family.get().leastOfFirstChoices())
                 .orElse(rates.getFirst());
     }
 
@@ -265,6 +277,10 @@ final class AutomaticRate {
             answer.markRough(0);
             return isLastResort ? accept(answer) : new Rejected(Refusal.PARTIAL_LIST.error(), true);
         } else if (wanted.isPresent()) {
+            isLimitOutOfReach =
+                    Counts.bounds(answer.rowsAhead(), rate.fraction().doubleValue())
+                                    .high()
+                            < wanted.getAsLong();
             return new Rejected(RateRefusals.tooFewRows(auto, rate, answer.rowsAhead()), false);
         }
         Precision precision = rate.isWhole() ? Precision.EXACT : Precision.of(gauged.get(), answer, rate);
@@ -364,6 +380,9 @@ final class AutomaticRate {
             if (!hasFewKeys && lastAnswerer() == Answerer.SAMPLES) {
                 hasFewKeys = areKeysFew(true);
             }
+            if (isLimitOutOfReach && !hasFewKeys) {
+                reads.requireScannableToTheEnd();
+            }
             hasAskedSource = true;
             attempt.beginsToScan();
             Answer answer = reads.source();
@@ -421,6 +440,9 @@ final class AutomaticRate {
 
     private void keep(RateMemory of, Choice choice) {
         if (mayLearn()) {
+            if (of.equals(memory) && memory.choice().isEmpty()) {
+                family.get().noteFirstChoice(choice.rate());
+            }
             of.keep(choice);
         }
     }

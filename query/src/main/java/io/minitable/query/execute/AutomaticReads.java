@@ -4,6 +4,9 @@ import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +67,15 @@ record AutomaticReads(QueryServices services, PanelQuery written, List<Table.Sto
     @Override
     public boolean isNarrow(boolean mayLookUp, QueryContext hurried) {
         return new ExactQuery(services, written.bound()).isNarrow(sampledIds(), mayLookUp, hurried);
+    }
+
+    @Override
+    public void requireScannableToTheEnd() {
+        BoundQuery bound = written.bound();
+        Relation all =
+                Trees.rewrite(bound.relation(), rows -> rows instanceof Relation.Limit limit ? limit.input() : rows);
+        boolean _ = new ExactQuery(services, new BoundQuery(all, bound.parameterTypes(), bound.variables()))
+                .isNarrow(sampledIds(), false, context);
     }
 
     @Override

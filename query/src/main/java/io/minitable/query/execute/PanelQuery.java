@@ -52,8 +52,13 @@ final class PanelQuery {
         return panels.of(Scope.SIMILAR, shape().similarityHash());
     }
 
+    /** The same for all those of its {@linkplain QueryShape#familyHash family}. */
+    Panel family() {
+        return panels.of(Scope.FAMILY, shape().familyHash());
+    }
+
     PanelCost costAt(Rate rate) {
-        return panel().costAt(rate, () -> panels.of(Scope.FAMILY, shape().familyHash()));
+        return panel().costAt(rate, this::family);
     }
 
     /** A rewritten form of this query, such as one that reads a sample by site. It has its own plans and costs. */

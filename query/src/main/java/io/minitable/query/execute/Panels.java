@@ -25,7 +25,7 @@ final class Panels {
         SHAPE,
         /** Those whose shapes are {@linkplain QueryShape#similarityHash similar}. They start at the same automatic rate. */
         SIMILAR,
-        /** Those of one {@linkplain QueryShape#familyHash family}. They are expected to cost the same. */
+        /** Those of one {@linkplain QueryShape#familyHash family}. They are expected to cost the same, and mostly to need the same rate. */
         FAMILY
     }
 

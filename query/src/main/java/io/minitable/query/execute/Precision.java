@@ -76,7 +76,7 @@ record Precision(
                 gauges,
                 true,
                 restsOnHalves,
-                Stream.of(Caveat.NO_TAIL, Caveat.UNKNOWN_TAIL, Caveat.NO_ROW_SAMPLE, Caveat.REPEATED_ELEMENTS)
+                Stream.of(Caveat.UNKNOWN_TAIL, Caveat.NO_ROW_SAMPLE, Caveat.REPEATED_ELEMENTS)
                         .filter(estimates.caveats()::contains)
                         .map(Caveat::notice)
                         .findFirst()

@@ -1,10 +1,13 @@
 package io.minitable.query.execute;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.EvictingQueue;
 import io.minitable.core.Rate;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +20,16 @@ final class RateMemory {
     /** A smaller sample is tried again only if its error should be this far within the limit, so that a panel does not flap. */
     private static final double ROOM_TO_STEP_DOWN = 0.75;
 
+    /** A sample that is too large costs ten times the scan, and one that is too small only its plan. So a family skips a rate only if so many members in a row did. */
+    private static final int FIRST_CHOICES = 4;
+
     private final Ticker ticker;
     private final SourceBackoff source;
     private @Nullable Choice choice;
     private long chosenNanos;
+
+    /** Only a family's memory has any. */
+    private final Queue<Rate> firstChoices = EvictingQueue.create(FIRST_CHOICES);
 
     /**
      * The settings that bear on a choice.
@@ -57,6 +66,16 @@ final class RateMemory {
             choice = made;
             chosenNanos = ticker.read();
         }
+    }
+
+    /** Notes the smallest rate that a new member of this family has found worth a try. A refusal counts as the largest. */
+    synchronized void noteFirstChoice(Rate rate) {
+        firstChoices.add(rate);
+    }
+
+    /** Where the next new member starts. It is empty until there have been enough. */
+    synchronized Optional<Rate> leastOfFirstChoices() {
+        return firstChoices.stream().min(Comparator.naturalOrder()).filter(_ -> firstChoices.size() == FIRST_CHOICES);
     }
 
     SourceBackoff source() {

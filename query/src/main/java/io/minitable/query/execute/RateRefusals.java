@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.estimate.Caveat;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.value.TextValues;
 import java.math.BigDecimal;
@@ -24,6 +25,12 @@ final class RateRefusals {
     /** A viewer of a chart sees only the message, so that names the figure. The hint has the remedies that need no {@code SET} first. */
     static MinitableException tooRough(ReadSettings.Auto auto, Rate rate, Precision precision, Answer answer) {
         double error = precision.headlineError();
+        if (Double.isInfinite(error) && answer.estimates().caveats().contains(Caveat.NO_TAIL)) {
+            return SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "a sum or an average has no bound until the table has been scanned for its outliers; ask again shortly",
+                    "A column's first use starts that scan, which serves only the current watermark. SET minitable.sample = '%s' to get the estimate anyway."
+                            .formatted(rate));
+        }
         String limit = auto.isBest()
                 ? "too few of any sample's figures are within "
                         + Comparators.max(ReadSettings.Auto.ROUGHEST, auto.maxError())

@@ -31,6 +31,9 @@ class BusySourceTest extends OnCrawlTables {
         }
 
         @Override
+        public void requireScannableToTheEnd() {}
+
+        @Override
         public Answer source() {
             throw new UnsupportedOperationException("source");
         }

@@ -63,6 +63,9 @@ record LocalAutomaticRate(
     }
 
     @Override
+    public void requireScannableToTheEnd() {}
+
+    @Override
     public Answer source() {
         return requireNonNull(exactRead).get();
     }
