@@ -71,6 +71,7 @@ specification that it was built to. None of them is in this repository.
 - [A disk that is really full](full-disk.md)
 - [Sorted runs, shared turns, and a tablet server's memory](write-cost.md)
 - [Reading clients' sockets once a turn](reading-in-turns.md)
+- [What the turns had slowed, and what is left of a mutation's CPU](after-the-turns.md)
 - [The tail of a write: hot keys, backfills and restarts](write-tail.md)
 - [Reads off the loop, and compaction debt](reads-off-the-loop.md)
 - [The store at 50 GB, balance by disk, and repair](full-servers.md)

@@ -86,5 +86,29 @@ The load of [400 million rows](where-the-time-goes.md) ran 120 `COPY`s of 100,00
 Commits timed out on it, and ten of twenty loaders failed. Each key was looked for in every part of its tablet, twice for a stage, and each look was a descent of a tree.
 
 `LockIndex` now finds a key's part by its hash. With 100 `COPY`s of 10,000 rows into one tablet, the tablet server's CPU fell from 87 s to 31, where `minitable.atomic = off` takes 16. These are single runs on crowded cores, with the compiler's work included.
-The index costs 16 bytes a locked key, so `tablet.lock_bytes` holds about a third fewer short keys. A filter for each part would be smaller, but would still be asked once for each part.
-Stages still have no admission of their own: each commit may have 8 MB on its way, and all of that gathers at the slowest server.
+The index costs 16 bytes a locked key. A filter for each part would be smaller, but would still be asked once for each part. [Both now go to files](locks-on-disk.md) when the heap is short.
+
+### They still failed
+
+A second load on twenty machines lost two loaders, each to a key that "stayed locked by another commit", though no two shared one. `bench/commits --rows 6000000 --rounds 1 crowd` reproduces that on a cold local cluster: 120 `COPY`s of 50,000 scattered rows over 160 tablets.
+The gateway was made to log why each attempt started again. Each row is one run, and adds to the last. The first three ran on cores so crowded that a tablet server got 0.5 to 0.8 of one, so only their counts mean anything.
+
+| | restarts | the loads |
+| --- | --- | --- |
+| as it was (dbbc9a97) | 530, all for parts that had lapsed | had not ended after 280 s |
+| one renewal a server, lapses on demand, a lead from the renewals (8a8901b6) | 3 by 150 s, for holds that took 5 to 10 s | 71 failed after 90 s in the gateway's line |
+| that line fails nobody while the table takes rows | at least 12, most for holds of over 10 s | 41 failed, on tablets without a leader |
+| a window of 0.7 s of rows, not 4.3 (b8e92750), on seven cores of their own | not logged | all passed, in 117 s. The rows were in place 11 s later |
+
+The last two rows differ in their cores too, so the smaller window's own gain is not known. The old code did not run on cores of its own.
+
+- **The renewals were the overload.** Two a second for each of 19,200 parts are 38,000 calls, on the connections that carry the stages. Those that queued for 3 s let a part lapse, and the load staged everything again.
+  A server now counts any word of a commit for all its tablets, so this load needs 720 a second. The parts take turns, which keeps their routes fresh.
+- **A lapse that nobody waits for only throws work away.** A leader marks a part when a write meets its lock. Only such a part lapses after 3 s, and any other after 30. The mark is no replicated state, since the leader logs the lapse.
+- **The "other commit" was the load's own last attempt,** whose rows were still being discarded. That wait no longer counts against the timeout. Letting a stage take over a dropped part's key would end it, but drains, splits and sums all rely on keys leaving a part in order.
+- **A first hold knew nothing of the queues.** One slow leader lengthened only its own lead, and the other parts aborted before it had answered. The renewals' answers now bring that lead, and their round trip, to the coordinator.
+- **The gateway admitted 4 s of rows,** which is what holds then queued behind. No lead can cover that for long, since leads end at 10 s.
+
+Our wrong guess was the order of drains, which takes the smallest part first. It did not have to change. `CrowdedCommitsTest` has a case for each of the first four causes, and each fails without its mend.
+
+**What is left.** Stages still have no admission on the server but its 32 MB in hand, and nothing slows them when drains fall behind. Servers that get half a core lose their leaders, and fail such a load whatever the commits do.

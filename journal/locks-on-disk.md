@@ -21,8 +21,25 @@ A file has no name and is never synced, since the locks are rebuilt from the sta
 
 The gateway's four ways back to row by row are deleted. `53400` remains as the bound on the list of pages.
 
-**What it costs.** The loop may now wait for the disk, if the kernel has evicted a page of a commit that used to be refused. Mapped pages are not counted against the disk's reserve before they are made.
-A split still walks the upper half of each part in one entry, which grows with the part.
+## What it showed at size
+
+One `BEGIN; TRUNCATE; COPY; COMMIT` under `minitable.atomic = off` loaded rows of two integers, in scattered order, into a table that began as one tablet with a 1% sample. The tablet servers had heaps of 512 MB. Each is one run.
+
+| | 12 million rows, on crowded cores (c7dd72d7) | 8 million, on six cores of their own (35ce34ae) |
+| --- | --- | --- |
+| rows; timestamps; the audit's mismatches | all; 1; 0 | all; 1; 0 |
+| a server's live heap; its mapped files | 114 MB with 11.8 million keys locked; up to 576 MB | not taken; up to 352 MB |
+| until `COMMIT` returned; then until an exact read answered | | 175 s; 87 s |
+| the loop's longest stall | 5.9 s, and 1.9 s at four splits | 0.43 s |
+
+**Splits had become the limit.** A split took a step for each key of the upper half, to add up its hashes and to move it to the other index. Each leaf now has its own totals, and the halves share one index, whose entries name commits and not parts.
+So a split takes a step for each leaf. That change lies between the two columns, but the cores differ too. The stalls that are left were not traced.
+
+**Then the drain.** Point reads of staged rows were 58% of a server's CPU in the second run. A drain's keys are in order, and in a large part they lie side by side, so a cursor now reads them (21ee20b0). It goes back to point reads when four steps do not find the next key.
+The cursor reads below the write buffers, which it must not force out, so all keys are looked for there first.
+
+**What it costs.** The loop may now wait for the disk, if the kernel has evicted a page of a commit that used to be refused. No run was that short of memory. The files take about 45 bytes a short key, and are not counted against the disk's reserve before they are made.
+An exact read still waits for the drain, so beside a commit of many millions it fails after its 30 s. It then says that the tablet did not answer, where the manual promises `53000`.
 
 ## Before the upgrade is finished
 
@@ -30,11 +47,11 @@ Until then any tablet server or controller may be of 0.5, so a gateway has only 
 
 | with the commands of 0.5 | what goes wrong |
 | --- | --- |
-| Stamp the rows, then swap | The old table's watermark passes the first stamp within a tick. No command of 0.5 holds it but the seal, which follows the swap. |
+| Stamp the rows, then swap | The old table's watermark passed the stamp after 18 ms, and the swap took 50. No command of 0.5 holds it but the seal, which follows the swap. |
 | Swap, then stamp, as 0.5 does | The rows show with their old stamps meanwhile. |
-| Stamp them with a time in the future, and swap just then | A swap that is late has the first row's fault. One that is early shows an empty table until that time. Only a swap in the same microsecond is right. |
+| Stamp them with a time in the future, and swap before that | The controllers make the clock leap over a tablet that is ahead of it. Stamps that were 0.09, 1 and 10 s ahead were passed after 0.1, 1.0 and 1.1 s. So it buys a second, and even that only by timing. |
 | Truncate or rename first, and then write | The stamps are right, but a failure leaves no table or half of one, which is [the loss that the swap mended](bugs/reload-stops-halfway.md). |
 | Have a keeper of 0.6 hold the watermark while a marked successor exists | Nodes are upgraded in any order, so a keeper of 0.5 can take over in the middle. Each row would be written three times, to be right only sometimes. |
 
 The swap has to choose the timestamp, or wait for one that is held. Both are the atomic commit that `finish_upgrade` turns on. Gateways of 0.5 also reload in their own way until then, so no change to 0.6 could end the fault.
-These were worked out from the code of both releases, and not run.
+The first and third rows were tried in the simulator, on today's code with only those commands. The others were worked out from the code of both releases.

@@ -118,6 +118,8 @@ Those two are the roofline of this protocol, and together exceed the target. Goi
 
 ## What it costs
 
+[A later page](after-the-turns.md) traces these.
+
 Writes that nobody waits for take up to 5 ms longer at the median, and point reads among them 5 to 8 ms. A caller that keeps a fixed window of writes in flight is not seen as waiting, and so has a lower rate if its server takes over 1,000 a second. That was not measured, and neither were `import` and batches under `by_key`.
 
 In `bench/catch-up`, with 20,000 writes a second, one replica and every row sampled, the median write went from 4.3 to 4.9 ms (255f98a1) to 18.7 to 18.9 (058509ab), and p99 from 256 to 340 to 159 to 221. That is not traced either.

@@ -142,7 +142,7 @@ No check covers the owners' distinct counts at this size.
 
 - The missed panel got no answer for 40 s, until its client gave up. A link from one gateway to a sample server had been taken for cut for 10 s meanwhile. It is not traced.
 - 120 atomic `COPY`s on cold servers still failed two of twenty loaders within two minutes, at about 330,000 rows a second. Each had waited for a key that "stayed locked by another commit", and no two shared a key.
-  By reading, an overloaded server lets a part lapse, the next attempt waits for that part to be discarded, and drains take the smallest part first.
+  By reading, an overloaded server lets a part lapse, the next attempt waits for that part to be discarded, and drains take the smallest part first. [It has since been traced](commit-parts.md#they-still-failed), and mended.
 
 It took 120 core-hours.
 
