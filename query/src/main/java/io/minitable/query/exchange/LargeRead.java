@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,15 +102,23 @@ record LargeRead(
                 .map(state -> beside(() -> unlessRuledOut(state.number(), () -> ownersOf(state))))
                 .toList();
         Map<Integer, CompletableFuture<Optional<DistinctTotals>>> asked = new HashMap<>();
-        for (int i = 0; i < states.size(); i++) {
-            DistinctState state = states.get(i);
-            Futures.await(measured.get(i))
-                    .ifPresent(owners -> asked.put(
-                            state.number(),
-                            beside(() -> unlessRuledOut(
-                                    state.number(), () -> Optional.of(new DistinctTotals(state, owners))))));
+        try {
+            for (int i = 0; i < states.size(); i++) {
+                DistinctState state = states.get(i);
+                Futures.await(measured.get(i))
+                        .ifPresent(owners -> asked.put(
+                                state.number(),
+                                beside(() -> unlessRuledOut(
+                                        state.number(), () -> Optional.of(new DistinctTotals(state, owners))))));
+            }
+            return asked.isEmpty() ? rounds.fetch(read, sampleRows) : withTheRest(wanted, asked);
+        } finally {
+            // Nothing of a failed attempt runs beside the next.
+            CompletableFuture.allOf(Stream.concat(measured.stream(), asked.values().stream())
+                            .toArray(CompletableFuture<?>[]::new))
+                    .handle((_, _) -> true)
+                    .join();
         }
-        return asked.isEmpty() ? rounds.fetch(read, sampleRows) : withTheRest(wanted, asked);
     }
 
     /** The gateway's own part takes the same round as the owners'. Where those fail, the next try leaves their state to the gateway. */
