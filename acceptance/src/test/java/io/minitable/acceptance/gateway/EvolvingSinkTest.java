@@ -30,7 +30,8 @@ class EvolvingSinkTest {
         try (Sql sql = loader()) {
             sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN unwanted text; ROLLBACK");
             sql.run("BEGIN; SAVEPOINT s; ALTER TABLE evolving ADD COLUMN unwanted text; ROLLBACK TO s; COMMIT");
-            sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN note text NULL, ADD COLUMN body json NULL; COMMIT");
+            sql.run("BEGIN; SAVEPOINT s; INSERT INTO evolving VALUES (1); ROLLBACK TO s");
+            sql.run("ALTER TABLE evolving ADD COLUMN note text NULL, ADD COLUMN body json NULL; COMMIT");
 
             Sql.update(sql.prepare("INSERT INTO evolving VALUES (1, 'a', cast(? as json))"), "[1]");
 
