@@ -93,7 +93,7 @@ public final class Nulls {
         return switch (rows) {
             case Scan scan ->
                 position >= 0 && scan.table() instanceof Table.Stored table && isValuedIn(table.schema(), position);
-            case Filter filter -> rejectsNull(filter.condition(), value) || isValuedIn(value, filter.input());
+            case Filter filter -> rejectsNull(filter.condition(), value::equals) || isValuedIn(value, filter.input());
             case Project project ->
                 position >= 0 && isNeverNull(project.bindings().get(position).value(), project.input());
             case Aggregation groups ->
@@ -102,7 +102,7 @@ public final class Nulls {
                         && groups.groupingSets().isEmpty()
                         && isNeverNull(groups.keys().get(position).value(), groups.input());
             case Join join ->
-                (join.kind() == JoinKind.INNER && rejectsNull(join.condition(), value))
+                (join.kind() == JoinKind.INNER && rejectsNull(join.condition(), value::equals))
                         || (!join.kind().keepsRight() && isValuedIn(value, join.left()))
                         || (!join.kind().keepsLeft() && isValuedIn(value, join.right()));
             case SetOperation both ->
@@ -127,9 +127,12 @@ public final class Nulls {
                         && isNeverNull(GeneratedColumns.of(schema).expressionAt(position), Variable.class::isInstance));
     }
 
-    private static boolean rejectsNull(Scalar condition, Scalar value) {
-        Predicate<Scalar> isNullToo = part -> isNullWith(part, value::equals);
+    /** Whether a condition fails wherever the parts that pass the test are NULL. */
+    static boolean rejectsNull(Scalar condition, Predicate<Scalar> isNull) {
+        Predicate<Scalar> isNullToo = part -> isNullWith(part, isNull);
         return Scalars.conjuncts(condition).stream().anyMatch(test -> switch (test) {
+            case Call or
+            when or.name().equals("or") -> or.arguments().stream().allMatch(each -> rejectsNull(each, isNull));
             case Call not
             when not.name().equals("not")
                     && not.arguments().getFirst() instanceof Call inner

@@ -3,6 +3,7 @@ package io.minitable.sql.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -49,7 +50,7 @@ public final class PushFiltersDown {
             when groups.groupingSets().isEmpty() && !groups.keys().isEmpty() ->
                 through(groups, Trees.definitions(groups.keys()), conditions);
             case Sort sort -> new Sort(push(sort.input(), conditions), sort.keys());
-            case Join join -> intoJoin(join, conditions);
+            case Join join -> intoJoin(withoutNeedlessPadding(join, conditions), conditions);
             default -> Conditions.filter(relation.map(PushFiltersDown::apply, scalar -> scalar), conditions);
         };
     }
@@ -90,6 +91,14 @@ public final class PushFiltersDown {
             }
         }
         return Conditions.filter(operator.map(input -> push(input, below), scalar -> scalar), above);
+    }
+
+    /** Tools write {@code LEFT JOIN stores … WHERE stores.region = 'West'}. No padded row passes that, so it is an inner join. */
+    private static Join withoutNeedlessPadding(Join join, List<Scalar> conditions) {
+        Relation padded = join.kind() == JoinKind.LEFT ? join.right() : join.left();
+        boolean isInner = join.kind().keepsLeft() != join.kind().keepsRight()
+                && conditions.stream().anyMatch(condition -> Nulls.rejectsNull(condition, padded.columns()::contains));
+        return isInner ? new Join(JoinKind.INNER, join.left(), join.right(), join.condition()) : join;
     }
 
     private static Relation intoJoin(Join join, List<Scalar> conditions) {
