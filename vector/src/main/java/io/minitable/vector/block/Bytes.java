@@ -66,7 +66,7 @@ public final class Bytes {
     }
 
     /** The array in which they lie from {@link #start} on, if they are in the heap. */
-    byte @Nullable [] array() {
+    public byte @Nullable [] array() {
         return array;
     }
 
@@ -83,7 +83,7 @@ public final class Bytes {
         return section != null;
     }
 
-    int start() {
+    public int start() {
         return array == null ? 0 : start;
     }
 

@@ -85,6 +85,23 @@ final class ColumnWriter {
         Words.write(memory, width, min, rows, from, count, words);
     }
 
+    /** Copies some rows of a column to so many rows here, without widening them. False unless they are on the heap, narrow, and stored alike. */
+    boolean copy(IntegerColumn source, int[] from, int[] to, int count) {
+        byte[] stored = source.values().array();
+        if (stored == null
+                || source.width() != width
+                || source.base() != min
+                || width == 0
+                || width > Character.BYTES) {
+            return false;
+        } else if (width == 1) {
+            Words.copyBytes(stored, source.values().start(), from, memory, to, count);
+        } else {
+            Words.copyChars(stored, source.values().start(), from, memory, to, count);
+        }
+        return true;
+    }
+
     /** Writes what a table of 256 has for each row's byte. False unless its words have one byte, and the table has all the wanted. */
     boolean translate(Bytes stored, byte[] table, long[] wanted) {
         if (width != 1) {

@@ -113,6 +113,11 @@ final class Gather {
 
     private static void copyWords(
             BlockColumn source, boolean withNulls, int[] from, int[] to, int count, ColumnWriter out) {
+        if (!withNulls
+                && (source instanceof CodedColumn coded ? coded.codes() : source) instanceof IntegerColumn numbers
+                && out.copy(numbers, from, to, count)) {
+            return;
+        }
         Nulls nulls = source.nulls();
         long[] words = Heap.longs(Math.min(count, Words.BATCH));
         byte[] isNull = new byte[Words.BATCH];

@@ -16,12 +16,18 @@ final class RankedBits {
 
     private static final long MAX_SPAN = 1 << 30;
 
+    /** A table of the numbers themselves then stays in the same cache, and spares the counting of bits. */
+    private static final long MAX_TABULATED_SPAN = 1 << 17;
+
     private final long least;
 
     /** An entry has the count above the bits. The last one is empty, and stands for all values outside the range. */
     private final long[] entries;
 
     private final int count;
+
+    /** Of a short range, the number of each integer, and last a 0. Otherwise empty. */
+    private final char[] numbersByOffset;
 
     /** Whether it would take no more than 8 bytes a row. */
     static boolean suits(IntegerColumn values) {
@@ -45,6 +51,14 @@ final class RankedBits {
             before += own;
         }
         this.count = (int) before;
+        long span = values.max() - least + 1;
+        this.numbersByOffset =
+                Heap.chars(count <= Character.MAX_VALUE && span <= MAX_TABULATED_SPAN ? (int) span + 1 : 0);
+        for (int offset = 0, number = 0; offset < numbersByOffset.length; offset++) {
+            int isSet = (int) (entries[offset / BITS] >>> (offset % BITS)) & 1;
+            number += isSet;
+            numbersByOffset[offset] = (char) (number * isSet);
+        }
     }
 
     /** The greatest number. */
@@ -54,6 +68,24 @@ final class RankedBits {
 
     /** Writes the numbers of so many values from a position on, and 0 for those that are absent. It has no branch to guess wrongly. */
     void find(long[] values, int valueCount, int[] numbers, int at) {
+        if (numbersByOffset.length > 0) {
+            lookUp(values, valueCount, numbers, at);
+        } else {
+            rank(values, valueCount, numbers, at);
+        }
+    }
+
+    private void lookUp(long[] values, int valueCount, int[] numbers, int at) {
+        char[] table = numbersByOffset;
+        long first = least;
+        int outside = table.length - 1;
+        for (int i = 0; i < valueCount; i++) {
+            long offset = values[i] - first;
+            numbers[at + i] = table[Long.compareUnsigned(offset, outside) < 0 ? (int) offset : outside];
+        }
+    }
+
+    private void rank(long[] values, int valueCount, int[] numbers, int at) {
         long outside = entries.length - 1L;
         for (int i = 0; i < valueCount; i++) {
             long offset = values[i] - least;
@@ -65,6 +97,6 @@ final class RankedBits {
     }
 
     long sizeBytes() {
-        return (long) Long.BYTES * entries.length;
+        return (long) Long.BYTES * entries.length + (long) Character.BYTES * numbersByOffset.length;
     }
 }

@@ -43,6 +43,18 @@ final class Words {
         }
     }
 
+    static void copyBytes(byte[] source, int start, int[] from, byte[] values, int[] to, int count) {
+        for (int i = 0; i < count; i++) {
+            values[to[i]] = source[start + from[i]];
+        }
+    }
+
+    static void copyChars(byte[] source, int start, int[] from, byte[] values, int[] to, int count) {
+        for (int i = 0; i < count; i++) {
+            Bytes.putChar(values, to[i] * Character.BYTES, Bytes.charAt(source, start + from[i] * Character.BYTES));
+        }
+    }
+
     private static void writeBytes(byte[] values, long base, int[] rows, int from, int count, long[] words) {
         for (int i = 0; i < count; i++) {
             values[rows[from + i]] = (byte) (words[i] - base);

@@ -49,7 +49,12 @@ final class DenseCounts {
         }
     }
 
-    private void carry(int place, int more) {
+    /** The low bytes by place. Whoever takes one past its range must {@link #carry}. */
+    byte[] lows() {
+        return lows;
+    }
+
+    void carry(int place, int more) {
         int stretch = place / STRETCH;
         if (carries[stretch].length == 0) {
             carries[stretch] = Heap.ints(Math.min(STRETCH, length - stretch * STRETCH));

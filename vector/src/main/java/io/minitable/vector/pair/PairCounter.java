@@ -1,5 +1,6 @@
 package io.minitable.vector.pair;
 
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ public final class PairCounter {
     /** A run may start with one value for 256 places. */
     private static final int PLACES_FOR_A_PAIR = 128;
 
+    private static final int PLACES_FOR_A_PILED_PAIR = 4;
+
     private final @Nullable UnaryOperator<PairList> widener;
     private final PairList numbers = new PairList(false);
     private final PairList wideCodes = new PairList(true);
@@ -27,6 +30,7 @@ public final class PairCounter {
     /** By a pair's hash, the place in {@link #numbers} where it may have been listed last. */
     private final char[] recent = new char[1 << RECENT_BITS];
 
+    private int[] missed = {};
     private int listLimit = FIRST_PAIRS;
     private long pileLimit = 8L * MOST_PAIRS;
 
@@ -42,10 +46,9 @@ public final class PairCounter {
     /** Counts some rows, once each or minus once. All owners are below {@code ownerCount}. */
     public void add(int[] owners, long[] values, int size, int sign, int ownerCount) {
         numbers.makeRoom(size);
-        for (int i = 0; i < size; i++) {
-            if (!runs.add(owners[i], values[i], sign)) {
-                list(owners[i], values[i], sign);
-            }
+        missed = missed.length < size ? Heap.ints(size) : missed;
+        for (int i = 0, count = runs.addAll(owners, values, size, sign, missed); i < count; i++) {
+            list(owners[missed[i]], values[missed[i]], sign);
         }
         if (numbers.size + PairPile.BATCH_PAIRS > listLimit) {
             runs.learnFrom(numbers, ownerCount);
@@ -115,15 +118,42 @@ public final class PairCounter {
         runs.merge(other.runs, into);
     }
 
-    /** Each pair once, with its count. If this fails, it can be called again. */
+    /** Each pair once, with its count. If the workers are stopped, it can be called again. */
     public List<PairPage> summed(Workers workers) {
         packLists();
-        for (RunReader reader : workers.run(runs.pieces(), RunReader::new)) {
-            reader.pages.forEach(pile::add);
-            pack(reader.list, pile::add);
+        // Once the runs have taken their share of the pile, their pairs need no adding up. That pays if they have most
+        // of the pairs.
+        boolean areApart =
+                widener == null && runs.hasEachOnce() && pile.pairCount() < runs.sizeBytes() / PLACES_FOR_A_PILED_PAIR;
+        if (areApart) {
+            pile = withoutRuns();
         }
-        runs = new Runs();
-        return pile.summed(workers);
+        List<PairPage> ofRuns = new ArrayList<>();
+        for (RunReader reader : workers.run(runs.pieces(), RunReader::new)) {
+            ofRuns.addAll(reader.pages);
+            pack(reader.list, ofRuns::add);
+        }
+        if (!areApart) {
+            ofRuns.forEach(pile::add);
+            ofRuns.clear();
+            runs = new Runs();
+        }
+        ofRuns.addAll(pile.summed(workers));
+        return ofRuns;
+    }
+
+    /** The pile without the pairs that runs have places for, which it moves there. */
+    private PairPile withoutRuns() {
+        var rest = new PairPile(false);
+        pile.forEach(batch -> {
+            runs.takeFrom(batch);
+            numbers.addAll(batch, 0, batch.size);
+            if (numbers.size + PairPile.BATCH_PAIRS > MOST_PAIRS) {
+                pack(numbers, rest::add);
+            }
+        });
+        pack(numbers, rest::add);
+        return rest;
     }
 
     private final class RunReader implements Consumer<Runs.Piece> {

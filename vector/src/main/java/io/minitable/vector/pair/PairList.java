@@ -43,6 +43,13 @@ public final class PairList {
         set(size++, owner, code, secondHalf, count);
     }
 
+    void addAll(PairList other, int from, int to) {
+        makeRoom(to - from);
+        for (int pair = from; pair < to; pair++) {
+            set(size++, other.owners[pair], other.codes[pair], other.secondHalves[pair], other.counts[pair]);
+        }
+    }
+
     void set(int pair, int owner, long code, long secondHalf, long count) {
         owners[pair] = owner;
         secondHalves[pair] = secondHalf;

@@ -28,6 +28,12 @@ final class Runs {
     private static final int STRETCHES_IN_A_PIECE = 64;
 
     private Run[] runs = {};
+
+    // The same by owner, for the loop over rows. The last places stand for all later owners.
+    private long[] firsts = {0};
+    private int[] lengths = {0};
+    private byte[][] lows = {{}};
+
     private int[] misses = {};
     /** Runs of other threads that could not be added to these. */
     private final List<Piece> strays = new ArrayList<>();
@@ -64,7 +70,7 @@ final class Runs {
     }
 
     /** Counts a pair, unless no run has its place. */
-    boolean add(int owner, long value, long count) {
+    private boolean add(int owner, long value, long count) {
         Run run = runOf(owner);
         long place = value - run.first;
         if (place < 0 || place >= run.counts.length()) {
@@ -72,6 +78,33 @@ final class Runs {
         }
         run.counts.add((int) place, count);
         return true;
+    }
+
+    /** Counts so many rows, once each or minus once. It lists the places of those that no run takes, and says how many they are. */
+    int addAll(int[] owners, long[] values, int size, int sign, int[] missed) {
+        long[] starts = firsts;
+        int[] ends = lengths;
+        byte[][] counts = lows;
+        int missCount = 0;
+        for (int i = 0; i < size; i++) {
+            int owner = Math.min(owners[i], starts.length - 1);
+            long place = values[i] - starts[owner];
+            if (Long.compareUnsigned(place, ends[owner]) >= 0) {
+                missed[missCount++] = i;
+                continue;
+            }
+            int sum = Byte.toUnsignedInt(counts[owner][(int) place]) + sign;
+            counts[owner][(int) place] = (byte) sum;
+            if (sum >> Byte.SIZE != 0) {
+                runs[owner].counts.carry((int) place, sign);
+            }
+        }
+        return missCount;
+    }
+
+    /** Whether its pieces have no pair twice. */
+    boolean hasEachOnce() {
+        return strays.isEmpty();
     }
 
     private Run runOf(int owner) {
@@ -106,14 +139,19 @@ final class Runs {
             }
         }
         if (sizeBytes > bytesBefore) {
-            int left = 0;
-            for (int i = 0; i < missed.size; i++) {
-                if (!add(missed.owners[i], missed.codes[i], missed.counts[i])) {
-                    missed.set(left++, missed.owners[i], missed.codes[i], missed.codes[i], missed.counts[i]);
-                }
-            }
-            missed.size = left;
+            takeFrom(missed);
         }
+    }
+
+    /** Counts those of a list's pairs that have a place here, and takes them out of it. */
+    void takeFrom(PairList pairs) {
+        int left = 0;
+        for (int i = 0; i < pairs.size; i++) {
+            if (!add(pairs.owners[i], pairs.codes[i], pairs.counts[i])) {
+                pairs.set(left++, pairs.owners[i], pairs.codes[i], pairs.codes[i], pairs.counts[i]);
+            }
+        }
+        pairs.size = left;
     }
 
     /** Widens an owner's run to a range and a margin of one part in so many, unless that takes more than so many places. */
@@ -144,8 +182,14 @@ final class Runs {
             int before = runs.length;
             runs = Heap.copyOf(runs, Math.min(2 * owner + 1, MAX_OWNERS));
             Arrays.fill(runs, before, runs.length, Run.NONE);
+            firsts = Heap.copyOf(firsts, runs.length + 1);
+            lengths = Heap.copyOf(lengths, runs.length + 1);
+            lows = Heap.copyOf(lows, runs.length + 1);
         }
         runs[owner] = run;
+        firsts[owner] = run.first;
+        lengths[owner] = run.counts.length();
+        lows[owner] = run.counts.lows();
     }
 
     /** Takes in another thread's, whose owners have the numbers here that {@code into} gives. */

@@ -6,16 +6,24 @@ import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the numbers of a column. */
 final class ColumnValues implements Expression {
 
     private final ColumnReference column;
+    private final Expression reader;
     private @Nullable Vector buffer;
 
     ColumnValues(Scalar scalar) {
+        this(scalar, UnaryOperator.identity());
+    }
+
+    /** It gives what the function makes of its own reading. */
+    ColumnValues(Scalar scalar, UnaryOperator<Expression> sharing) {
         this.column = new ColumnReference(scalar);
+        this.reader = sharing.apply(this::readOwn);
     }
 
     ColumnReference column() {
@@ -24,6 +32,10 @@ final class ColumnValues implements Expression {
 
     @Override
     public Vector evaluate(Selection batch) {
+        return reader.evaluate(batch);
+    }
+
+    private Vector readOwn(Selection batch) {
         if (buffer == null) {
             buffer = new Vector();
         }

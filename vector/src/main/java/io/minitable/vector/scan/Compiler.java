@@ -256,7 +256,7 @@ final class Compiler {
             throw hasLocalBody(scalar) ? new Unsupported(RowFunction.DECLINED) : Domain.unsupported();
         }
         noteColumn(scalar);
-        return new ColumnValues(scalar);
+        return shared.column(scalar);
     }
 
     /**

@@ -11,13 +11,23 @@ import java.util.Map;
  */
 final class SharedValues {
     private final Map<Scalar, Part> parts = new HashMap<>();
+    private final Map<Scalar, Part> columns = new HashMap<>();
 
-    /** A kernel that gives one {@code long} for each row. Constants and columns stay as they are, since other kernels look for them. */
+    /** A kernel that gives one {@code long} for each row. Constants and columns keep their classes, since other kernels look for them. */
     Expression share(Scalar scalar, Expression kernel) {
         if (kernel instanceof Expression.Fixed || kernel instanceof ColumnValues || kernel instanceof Use) {
             return kernel;
         }
-        Part part = parts.computeIfAbsent(scalar, _ -> new Part());
+        return use(parts, scalar, kernel);
+    }
+
+    /** The numbers of a stored or derived column. */
+    ColumnValues column(Scalar scalar) {
+        return new ColumnValues(scalar, reader -> use(columns, scalar, reader));
+    }
+
+    private static Use use(Map<Scalar, Part> known, Scalar scalar, Expression kernel) {
+        Part part = known.computeIfAbsent(scalar, _ -> new Part());
         part.uses++;
         return new Use(kernel, part);
     }
