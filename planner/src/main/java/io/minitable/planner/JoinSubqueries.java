@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Replaces the subqueries of one operator by joins of its input to sides.
@@ -43,6 +44,7 @@ final class JoinSubqueries {
     private final Variables variables;
     private final List<Variant> variants;
     private final Map<Subquery, Scalar> values = new HashMap<>();
+    private final Map<Subquery, Scalar> tests = new HashMap<>();
     private Relation rows;
 
     JoinSubqueries(SideDrafts sides, Variables variables, List<Variant> variants, Relation rows) {
@@ -57,10 +59,10 @@ final class JoinSubqueries {
         if (operator instanceof Filter filter) {
             List<Scalar> conditions = new ArrayList<>(Scalars.conjuncts(filter.condition()));
             conditions.removeIf(this::keepMembers);
-            conditions.replaceAll(this::replace);
+            conditions.replaceAll(condition -> replace(asTest(condition)));
             return Conditions.filter(rows, conditions);
         }
-        Relation replaced = operator.map(input -> input, this::replace);
+        Relation replaced = operator.map(input -> input, scalar -> replace(withTests(scalar)));
         return replaced.map(_ -> rows, scalar -> scalar);
     }
 
@@ -70,6 +72,52 @@ final class JoinSubqueries {
                         .filter(members -> !members.conditions().isEmpty())
                         .flatMap(members -> joinDistinct(JoinKind.INNER, members))
                         .isPresent();
+    }
+
+    /** The value, with the {@code FILTER} of an aggregate and the conditions of a {@code CASE} taken {@link #asTest as tests}. */
+    private Scalar withTests(Scalar value) {
+        if (value instanceof Call call && call.name().equals("case")) {
+            List<Scalar> parts = call.arguments();
+            return new Call(
+                    "case",
+                    IntStream.range(0, parts.size())
+                            .mapToObj(i ->
+                                    i % 2 == 0 && i + 1 < parts.size() ? asTest(parts.get(i)) : withTests(parts.get(i)))
+                            .toList(),
+                    call.type());
+        }
+        return switch (value) {
+            case Subquery _ -> value;
+            case Scalar.Aggregate aggregate
+            when aggregate.filter() != null ->
+                new Scalar.Aggregate(
+                        aggregate.name(),
+                        aggregate.arguments().stream().map(this::withTests).toList(),
+                        aggregate.distinct(),
+                        asTest(aggregate.filter()),
+                        aggregate.order(),
+                        aggregate.side(),
+                        aggregate.type());
+            default -> value.map(this::withTests);
+        };
+    }
+
+    /** A condition that is true for the same rows. As NULL then counts as false, {@code IN} needs no second look at its list. */
+    private Scalar asTest(Scalar condition) {
+        if (condition instanceof Call call
+                && (call.name().equals("and") || call.name().equals("or"))) {
+            return call.map(this::asTest);
+        }
+        return condition instanceof Subquery subquery
+                        && subquery.kind() == SubqueryKind.ANY
+                        && !Trees.variables(subquery).isEmpty()
+                ? tests.computeIfAbsent(
+                        subquery,
+                        _ -> members(subquery)
+                                .filter(_ -> !Trees.containsScalar(subquery.relation(), Scalars::isVolatile))
+                                .flatMap(members -> joinDistinct(JoinKind.LEFT, members))
+                                .orElse(subquery))
+                : withTests(condition);
     }
 
     private Scalar replace(Scalar scalar) {

@@ -2,6 +2,7 @@ package io.minitable.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.function.Scalars;
@@ -12,7 +13,6 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,11 +24,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Makes one read of those that group the same rows by the same keys. Scalar subqueries, common tables and the checks of estimates
+ * Makes one read of those that group the same rows by the same keys, or by some of them. Scalar subqueries, common tables and the checks of estimates
  * often do, and each would be a scan and a result to keep.
  *
  * <pre>
  * read_1[k; count(*)], read_2[k; sum(x), count(*)]  →  read_1[k; count(*), sum(x)], used twice
+ * read_1[k; count(*)], read_2[k, j; sum(x)]         →  read_1[k, j; count(*), sum(x)], whose merge by k gives the first
  * </pre>
  */
 final class ShareReads {
@@ -86,7 +87,13 @@ final class ShareReads {
 
     /** One that needs only its leading groups can do with all of them, if the other fetches those anyway. */
     private Optional<Read.Partial> both(Read.Partial first, Read.Partial second) {
-        if (!groupsOf(first).equals(groupsOf(second))) {
+        List<Scalar> keys = divides(second, first)
+                ? second.fragment().outputs()
+                : first.fragment().outputs();
+        if (!rowsOf(first).equals(rowsOf(second))
+                || !(first.fragment().outputs().equals(second.fragment().outputs())
+                        || divides(first, second)
+                        || divides(second, first))) {
             return Optional.empty();
         } else if (first.fragment().equals(second.fragment())
                 && Objects.equals(first.gathering(), second.gathering())) {
@@ -108,18 +115,29 @@ final class ShareReads {
                 first.table(),
                 first.rate(),
                 first.ranges(),
-                first.fragment().withTop(null).withAggregates(aggregates),
+                grouped(first.fragment(), keys, aggregates),
                 first.enough(),
                 null));
     }
 
-    private static Read.Partial groupsOf(Read.Partial read) {
+    /** Whether a read fetches all its groups, and each is part of one of the other's. */
+    private static boolean divides(Read.Partial finer, Read.Partial coarser) {
+        return finer.gathering() == null
+                && finer.fragment().top() == null
+                && finer.fragment().outputs().containsAll(coarser.fragment().outputs());
+    }
+
+    private static Fragment grouped(Fragment rows, List<Scalar> keys, List<PartialAggregate> aggregates) {
+        return new Fragment(rows.filter(), rows.steps(), keys, rows.aggregated(), aggregates, rows.having(), null);
+    }
+
+    private static Read.Partial rowsOf(Read.Partial read) {
         return new Read.Partial(
                 "",
                 read.table(),
                 read.rate(),
                 read.ranges(),
-                read.fragment().withTop(null).withAggregates(List.of()),
+                grouped(read.fragment(), List.of(), List.of()),
                 read.enough(),
                 null);
     }
@@ -132,14 +150,13 @@ final class ShareReads {
     /** The calls that may fail. */
     private static Set<Scalar> risksOf(Read.Partial read) {
         Set<Scalar> risks = new HashSet<>();
-        for (PartialAggregate aggregate : read.fragment().aggregates()) {
-            var _ = aggregate.map(operand -> Trees.replace(operand, part -> {
-                if (Scalars.mayFailItself(part)) {
-                    risks.add(part);
-                }
-                return part;
-            }));
-        }
+        var _ = read.fragment()
+                .map(operand -> Trees.replace(operand, part -> {
+                    if (Scalars.mayFailItself(part)) {
+                        risks.add(part);
+                    }
+                    return part;
+                }));
         return risks;
     }
 
@@ -150,18 +167,21 @@ final class ShareReads {
         }
         Fragment wanted = original.fragment();
         Fragment served = ((Read.Partial) requireNonNull(shared.get(name))).fragment();
-        if (served.aggregates().equals(wanted.aggregates())) {
+        if (served.outputs().equals(wanted.outputs()) && served.aggregates().equals(wanted.aggregates())) {
             return new Relation.Raw(name, leaf.columns());
         }
-        int keyCount = wanted.outputs().size();
-        List<Variable> columns = new ArrayList<>(leaf.columns().subList(0, keyCount));
-        List<Binding> bindings = new ArrayList<>(Binding.passThrough(columns));
-        served.aggregates().forEach(aggregate -> columns.add(variables.create("aggregate", aggregate.type())));
-        for (PartialAggregate aggregate : wanted.aggregates()) {
-            bindings.add(new Binding(
-                    leaf.columns().get(bindings.size()),
-                    columns.get(keyCount + served.aggregates().indexOf(aggregate))));
-        }
+        List<Variable> columns = served.results().stream()
+                .map(result -> variables.create("shared", result.type()))
+                .toList();
+        List<Binding> bindings = Streams.zip(
+                        leaf.columns().stream(),
+                        Stream.concat(
+                                wanted.outputs().stream().map(served.outputs()::indexOf),
+                                wanted.aggregates().stream()
+                                        .map(each -> served.outputs().size()
+                                                + served.aggregates().indexOf(each))),
+                        (column, position) -> new Binding(column, columns.get(position)))
+                .toList();
         return new Project(new Relation.Raw(name, columns), bindings);
     }
 }

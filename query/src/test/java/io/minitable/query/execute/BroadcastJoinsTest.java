@@ -185,7 +185,7 @@ class BroadcastJoinsTest extends OnCrawlTables {
     void subqueriesOfTheSameRowsShareOneRead() {
         String sql =
                 "SELECT lang, count(*) * 1.0 / (SELECT count(*) FROM docs), (SELECT avg(bytes) FROM docs) FROM docs GROUP BY 1";
-        assertThat(tables.prepare(sql, "50%").plan(1L).reads()).hasSize(2);
+        assertThat(tables.prepare(sql, "50%").plan(1L).reads()).hasSize(1);
         assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 3)))
                 .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
     }
