@@ -65,7 +65,7 @@ public final class BroadcastJoins {
             Set<Scan> dimensions,
             boolean sendsGroups) {
         this.grids = new TimeGrids(query);
-        this.steps = new JoinBySteps(this::isSampled, grids, variables);
+        this.steps = new JoinBySteps(variables);
         this.matches = new AggregateMatches(this::isSampled, grids, variables);
         this.sendsGroups = sendsGroups;
         this.dimensions = dimensions;
@@ -170,7 +170,32 @@ public final class BroadcastJoins {
                 ? Optional.empty()
                 : matches.ofOuterJoin(groups)
                         .map(split -> rewrite(split, variants))
-                        .or(() -> steps.apply(groups).flatMap(stepped -> overPipeline(stepped, variants)));
+                        .or(() -> RangeJoin.of(groups, this::isSampled, grids)
+                                .flatMap(join -> slid(join, variants)
+                                        .or(() -> steps.apply(join)
+                                                .flatMap(stepped -> overPipeline(stepped, variants)))));
+    }
+
+    /** Only the merge of a read knows the edges of windows, so the early groups must be one that can be summarized. */
+    private Optional<Relation> slid(RangeJoin join, List<Variant> variants) {
+        return SlideWindows.apply(join, variables)
+                .flatMap(slid -> overPipeline(slid.early(), variants)
+                        .or(() -> Optional.of(slid.early()))
+                        .map(Aggregation.class::cast)
+                        .filter(early -> Pipeline.withSteps(early.input())
+                                .filter(rows -> rows.canInline(early.scalars())
+                                        && new Reads(variables, origins).canSummarize(rows, early.keys()))
+                                .isPresent())
+                        .map(early -> Trees.rewrite(
+                                slid.relation(),
+                                operator -> operator instanceof Join pairs
+                                                && pairs.left().equals(slid.early())
+                                        ? new Join(
+                                                pairs.kind(),
+                                                early,
+                                                rewrite(pairs.right(), variants),
+                                                pairs.condition())
+                                        : operator)));
     }
 
     /**

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.estimate.Formula;
 import io.minitable.estimate.Probe;
+import io.minitable.estimate.Variant;
 import io.minitable.planner.Gathering.Rank;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Merge;
@@ -24,6 +26,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.types.SqlType;
 import io.minitable.types.value.PgType;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +43,17 @@ import java.util.stream.Stream;
  * Limit(Sort[n DESC](Aggregation[k; n](read)))     →  rounds find the leading groups
  * Filter[rank &lt;= 3](Windowing[by k; n DESC](…))    →  likewise, for each k
  * Filter[n &gt;= 100](Aggregation[k; n](read))        →  likewise, alone or under such a sort
+ * Limit(Sort[n DESC](Aggregation[k; n](read[k, hash part])))  →  rounds find the leaders of every variant
  * </pre>
+ *
+ * @param isInParts whether it looks for reads whose last key is the hash part
  */
-record CutGroups(Reads reads) {
+record CutGroups(Reads reads, boolean isInParts) {
     private static final int MAX_LEADERS = 5_000;
+
+    CutGroups(Reads reads) {
+        this(reads, false);
+    }
 
     /** Some expressions, and the conditions on the way, in terms of the merge of a read that lies below them. */
     private record Merged(List<Scalar> values, List<Scalar> conditions, Aggregation groups, Read.Partial read) {
@@ -97,12 +107,12 @@ record CutGroups(Reads reads) {
             return Optional.empty();
         }
         List<Scalar> keys = groups.keys().stream().map(Binding::value).toList();
-        return reads.partialOf(groups.input())
+        Optional<Relation> leaf = isInParts ? reads.withAllParts(groups.input()) : Optional.of(groups.input());
+        return leaf.flatMap(parts -> reads.partialOf(parts)
                 .filter(read -> read.fragment().aggregated()
-                        && keys.equals(groups.input()
-                                .columns()
-                                .subList(0, read.fragment().outputs().size())))
-                .map(read -> new Merged(values, conditions, groups, read));
+                        && keys.equals(parts.columns()
+                                .subList(0, read.fragment().outputs().size() - (isInParts ? 1 : 0))))
+                .map(read -> new Merged(values, conditions, groups.map(_ -> parts, scalar -> scalar), read)));
     }
 
     /** Only so many of the relation's first rows are used. */
@@ -115,6 +125,7 @@ record CutGroups(Reads reads) {
                 byKeys(merged, sort.keys(), count);
                 byAggregate(merged, sort.keys().getFirst(), count, List.of());
             });
+            new CutGroups(reads, true).firstOfEachVariant(sort, count);
         } else {
             merged(List.of(), List.of(), relation)
                     .filter(merged -> merged.conditions.isEmpty())
@@ -144,14 +155,42 @@ record CutGroups(Reads reads) {
     }
 
     private void byAggregate(Merged merged, SortKey order, long count, List<Integer> partition) {
+        leadersOf(merged, order, count, partition).ifPresent(leaders -> gather(merged, leaders));
+    }
+
+    private Optional<Gathering.Leaders> leadersOf(Merged merged, SortKey order, long count, List<Integer> partition) {
         List<Gathering.Floor> floors = floors(merged);
-        if (count > 0 && count <= MAX_LEADERS && floors.size() == merged.conditions.size()) {
-            Trend.of(merged.values.getFirst())
-                    .flatMap(trend -> rank(merged, trend, order))
-                    .or(() -> byDistinctCount(merged).filter(_ -> order.descending()))
-                    .filter(rank ->
-                            partition.isEmpty() || (rank instanceof Rank.Total && merged.read.gathering() == null))
-                    .ifPresent(rank -> gather(merged, new Gathering.Leaders(rank, (int) count, floors, partition)));
+        return Trend.of(merged.values.getFirst())
+                .flatMap(trend -> rank(merged, trend, order))
+                .or(() -> byDistinctCount(merged).filter(_ -> order.descending()))
+                .filter(_ -> count > 0 && count <= MAX_LEADERS && floors.size() == merged.conditions.size())
+                .filter(rank -> (partition.isEmpty() && !isInParts)
+                        || (rank instanceof Rank.Total && merged.read.gathering() == null))
+                .map(rank -> new Gathering.Leaders(rank, (int) count, floors, partition, Map.of()));
+    }
+
+    /** A probe above the list runs it on each half of the sample, and without thin groups. One read must have the leaders of all those. */
+    private void firstOfEachVariant(Sort sort, long count) {
+        Optional<Merged> written = merged(sort.scalars(), List.of(), sort.input());
+        if (written.isEmpty()) {
+            return;
+        }
+        Map<Variant, Gathering.Leaders> variants = new EnumMap<>(Variant.class);
+        for (Variant variant : Variant.values()) {
+            merged(variant.apply(sort).scalars(), List.of(), variant.apply(sort.input()))
+                    .flatMap(merged -> leadersOf(merged, sort.keys().getFirst(), count, List.of()))
+                    .ifPresent(leaders -> variants.put(variant, leaders));
+        }
+        if (variants.size() == Variant.values().length
+                && variants.values().stream()
+                                .map(each -> ((Rank.Total) requireNonNull(each.rank())).column())
+                                .distinct()
+                                .count()
+                        == 1) {
+            Gathering.Leaders whole = requireNonNull(variants.get(Variant.WHOLE));
+            gather(
+                    written.get(),
+                    new Gathering.Leaders(whole.rank(), whole.count(), whole.floors(), List.of(), variants));
         }
     }
 
@@ -259,7 +298,7 @@ record CutGroups(Reads reads) {
     /** Those of the conditions that ask a sum to reach a constant. */
     private static List<Gathering.Floor> floors(Merged merged) {
         return merged.conditions.stream()
-                .flatMap(condition -> Conditions.comparison(condition).stream())
+                .flatMap(condition -> Conditions.comparison(condition).or(() -> unlessThin(condition)).stream())
                 .filter(test -> test.operator().startsWith(">")
                         && test.constant() instanceof Number bound
                         && Double.isFinite(bound.doubleValue()))
@@ -268,6 +307,18 @@ record CutGroups(Reads reads) {
                         .map(trend -> floor(merged.columnOf(trend.total()), trend, test))
                         .stream())
                 .toList();
+    }
+
+    /** A variant that leaves thin groups out has {@code if(rows < 10, false, true)}, where the count is never NULL. */
+    private static Optional<Conditions.Comparison> unlessThin(Scalar condition) {
+        return condition instanceof Scalar.Call call
+                        && FinalFunction.IF.is(call)
+                        && call.arguments().getLast().equals(Scalar.Constant.TRUE)
+                        && Conditions.neverHolds(call.arguments().get(1))
+                ? Conditions.comparison(call.arguments().getFirst())
+                        .filter(test -> test.operator().equals("<"))
+                        .map(test -> new Conditions.Comparison(test.operand(), ">=", test.constant()))
+                : Optional.empty();
     }
 
     private static Gathering.Floor floor(int column, Trend trend, Conditions.Comparison test) {

@@ -5,6 +5,8 @@ import io.minitable.estimate.Variant;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.rewrite.Merge;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,18 @@ public sealed interface Gathering {
      * @param count how many of those that lead by the rank are used
      * @param floors with a rank, these are all the conditions on the groups
      * @param partition the keys within whose equal values so many are used; empty for one list of all the groups
+     * @param variants if the last key is the hash part, what each variant uses of the groups by the other keys. The rest is then that of the whole
      */
-    record Leaders(@Nullable Rank rank, int count, List<Floor> floors, List<Integer> partition) implements Gathering {
+    record Leaders(
+            @Nullable Rank rank, int count, List<Floor> floors, List<Integer> partition, Map<Variant, Leaders> variants)
+            implements Gathering {
         public Leaders(@Nullable Rank rank, int count, List<Floor> floors) {
-            this(rank, count, floors, List.of());
+            this(rank, count, floors, List.of(), Map.of());
+        }
+
+        /** Whether a shard names the leaders of each of several partitions or hash parts. */
+        public boolean isDivided() {
+            return !partition.isEmpty() || !variants.isEmpty();
         }
 
         @Override
@@ -107,12 +117,24 @@ public sealed interface Gathering {
             List<Summary> summaries,
             List<Variant> subsets,
             @Nullable Leaders leaders) implements Gathering {
+        /** The lengths of the windows that slide over its groups. A group's summaries then depend on other groups. */
+        public List<Long> windowsMicros() {
+            return summaries.stream()
+                    .flatMap(summary ->
+                            Stream.ofNullable(summary instanceof Summary.Distinct count ? count.edge() : null))
+                    .map(Summary.Edge::windowMicros)
+                    .distinct()
+                    .toList();
+        }
+
         @Override
         public String purpose() {
             return (leaders == null ? "" : "find the leading groups, and ")
                     + (summaries.stream().anyMatch(Summary.Quantile.class::isInstance)
                             ? "find roughly where the quantiles lie, and fetch the values there"
-                            : "merge the sets of values");
+                            : windowsMicros().isEmpty()
+                                    ? "merge the sets of values"
+                                    : "slide windows over the sets of values");
         }
     }
 }

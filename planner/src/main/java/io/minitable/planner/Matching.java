@@ -30,6 +30,12 @@ record Matching(Relation rows, Relation other) {
         return !used.isEmpty() && rows.columns().containsAll(used);
     }
 
+    /** Likewise for the other input. */
+    boolean isOfOther(Scalar scalar) {
+        Set<Variable> used = Trees.variables(scalar);
+        return !used.isEmpty() && other.columns().containsAll(used);
+    }
+
     /** Whether groups of the rows that are made before the join, by {@link AggregateBeforeJoin}, cannot give the aggregate. */
     boolean needsJoinedRows(Aggregate aggregate) {
         boolean isSumOfBoth = Set.of("sum", "avg").contains(aggregate.name())

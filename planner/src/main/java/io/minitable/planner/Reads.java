@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.estimate.Probe;
 import io.minitable.estimate.Variant;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
@@ -65,6 +66,18 @@ final class Reads {
         return relation instanceof Relation.Raw raw && reads.get(raw.sql()) instanceof Read.Partial partial
                 ? Optional.of(partial)
                 : Optional.empty();
+    }
+
+    /** The read from which a relation takes some variant's hash parts, if those are its only {@link #selectors}. */
+    Optional<Relation> withAllParts(Relation selected) {
+        if (!(selected instanceof Project(Relation input, var _))) {
+            return Optional.empty();
+        }
+        Relation leaf = input instanceof Filter filter ? filter.input() : input;
+        return partialOf(leaf)
+                .filter(read -> leaf.columns().size() == selected.columns().size() + 1
+                        && read.fragment().outputs().getLast().equals(hashPart(Probe.PARTS)))
+                .map(_ -> leaf);
     }
 
     private KeySelection keysOf(Pipeline pipeline) {

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Summaries {
 
+    /** An aggregate of a value, how many times it is to occur, and the two parts of a {@link Summary.Edge}. */
+    private static final String AT_EDGE = "minitable_values_at_edge";
+
     private final Variables variables;
     private final List<Variant> subsets;
     private final Map<State, Integer> states = new LinkedHashMap<>();
@@ -45,8 +48,30 @@ final class Summaries {
         this.subsets = isInParts ? Variant.subsets() : List.of(Variant.WHOLE);
     }
 
+    /** By how much a distinct count moves at an edge. Only a summary can give it. */
+    static Aggregate atEdge(Aggregate count, Summary.Edge edge) {
+        return Aggregates.call(
+                AT_EDGE,
+                count.filter(),
+                SqlType.BIGINT,
+                count.arguments().getFirst(),
+                Scalars.integer(timesOf(count)),
+                new Constant(edge.windowMicros(), SqlType.BIGINT),
+                new Constant(edge.leaves(), SqlType.BOOLEAN));
+    }
+
+    private static int timesOf(Aggregate count) {
+        return count.distinct() ? 0 : (int) number(count.arguments().get(1));
+    }
+
+    private static Summary.@Nullable Edge edgeOf(Aggregate count) {
+        return count.name().equals(AT_EDGE) && count.arguments().get(2) instanceof Constant(Long micros, var _)
+                ? new Summary.Edge(micros, count.arguments().getLast().equals(Constant.TRUE))
+                : null;
+    }
+
     static boolean covers(Aggregate aggregate) {
-        if (isDistinctCount(aggregate)) {
+        if (isDistinctCount(aggregate) || edgeOf(aggregate) != null) {
             SqlType type = aggregate.arguments().getFirst().type();
             return Numbers.isNumber(type) || ValueCounts.hasCodes(type) || type.is(PgType.TIME);
         }
@@ -69,7 +94,7 @@ final class Summaries {
 
     /** The value of an aggregate that it {@link #covers}, in terms of merges. */
     Scalar merged(Aggregate aggregate, Aggregates merges) {
-        if (isDistinctCount(aggregate)) {
+        if (!isQuantile(aggregate)) {
             return Numbers.stored(Numbers.orZero(merged(distinct(aggregate), merges)), aggregate.type());
         }
         Scalar value = aggregate.order().getFirst().value();
@@ -123,9 +148,7 @@ final class Summaries {
                 : Numbers.isNumber(type) && !type.isFixedNumeric()
                         ? Numbers.asDouble(value)
                         : new Cast(value, SqlType.TEXT);
-        return new Summary.Distinct(
-                state(code, count, false),
-                count.distinct() ? 0 : (int) number(count.arguments().getLast()));
+        return new Summary.Distinct(state(code, count, false), timesOf(count), edgeOf(count));
     }
 
     private Summary quantile(Aggregate percentile, Kind kind) {

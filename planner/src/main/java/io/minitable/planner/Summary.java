@@ -1,6 +1,7 @@
 package io.minitable.planner;
 
 import io.minitable.types.SqlType;
+import org.jspecify.annotations.Nullable;
 
 /** A number that is read off a group's merged state of counted values. */
 public sealed interface Summary {
@@ -12,13 +13,19 @@ public sealed interface Summary {
     /** The same summary of a state that has another number. */
     default Summary ofState(int number) {
         return switch (this) {
-            case Distinct distinct -> new Distinct(number, distinct.times);
+            case Distinct distinct -> new Distinct(number, distinct.times, distinct.edge);
             case Quantile old -> new Quantile(number, old.kind, old.fraction, old.descending, old.sampled, old.type);
         };
     }
 
-    /** How many values occur so many times, or at all if that is 0. */
-    record Distinct(int state, int times) implements Summary {
+    /**
+     * The moment at which a group enters a sliding window of some length, or leaves it. The read's first key is then a step of time that is
+     * never NULL, and the window slides over the groups that agree in the other keys.
+     */
+    record Edge(long windowMicros, boolean leaves) {}
+
+    /** How many values occur so many times, or at all if that is 0. With an edge, it is by how much that number for the window moves there. */
+    record Distinct(int state, int times, @Nullable Edge edge) implements Summary {
         @Override
         public SqlType type() {
             return SqlType.BIGINT;

@@ -1,6 +1,7 @@
 package io.minitable.query.exchange;
 
 import io.minitable.estimate.Refusal;
+import io.minitable.planner.Gathering;
 import io.minitable.planner.SplitAtPartitions;
 import io.minitable.protocol.ReducedRows;
 import io.minitable.protocol.Reduction;
@@ -89,7 +90,10 @@ public final class LargeGroups implements Feed {
 
     private List<Integer> hashableKeys() {
         Fragment fragment = large.read().fragment();
-        return IntStream.range(0, fragment.top() == null ? fragment.outputs().size() : 0)
+        Gathering.Summarized wanted = LargeRead.summariesOf(large.read());
+        boolean areApart = fragment.top() == null
+                && (wanted == null || wanted.windowsMicros().isEmpty());
+        return IntStream.range(0, areApart ? fragment.outputs().size() : 0)
                 .filter(key -> ValueCounts.hasCodes(fragment.outputs().get(key).type()))
                 .boxed()
                 .toList();

@@ -24,7 +24,12 @@ final class SummaryMessages {
     private static PartitionRequest.Summary.Builder encode(Summary summary) {
         var message = PartitionRequest.Summary.newBuilder().setState(summary.state());
         return switch (summary) {
-            case Summary.Distinct distinct -> message.setTimes(distinct.times());
+            case Summary.Distinct(var _, int times, Summary.Edge edge) ->
+                edge == null
+                        ? message.setTimes(times)
+                        : message.setTimes(times)
+                                .setWindowMicros(edge.windowMicros())
+                                .setLeaves(edge.leaves());
             case Summary.Quantile quantile ->
                 message.setQuantileKind(quantile.kind().name())
                         .setFraction(quantile.fraction())
@@ -49,7 +54,12 @@ final class SummaryMessages {
 
     private static Summary decode(PartitionRequest.Summary message) {
         return message.getQuantileKind().isEmpty()
-                ? new Summary.Distinct(message.getState(), message.getTimes())
+                ? new Summary.Distinct(
+                        message.getState(),
+                        message.getTimes(),
+                        message.getWindowMicros() == 0
+                                ? null
+                                : new Summary.Edge(message.getWindowMicros(), message.getLeaves()))
                 : new Summary.Quantile(
                         message.getState(),
                         Summary.Quantile.Kind.valueOf(message.getQuantileKind()),

@@ -34,7 +34,7 @@ record LeaderSearch(int fewRows, Function<Fragment, Feed> ask) {
 
     /** Half as many for each of several partitions, since a doubt about one of them costs less. */
     private int candidatesFor(Gathering.Leaders leaders) {
-        return candidatesFor(leaders.count()) / (leaders.partition().isEmpty() ? 1 : 2);
+        return candidatesFor(leaders.count()) / (leaders.isDivided() ? 2 : 1);
     }
 
     /** What {@link #choose} asks first. */
@@ -66,7 +66,7 @@ record LeaderSearch(int fewRows, Function<Fragment, Feed> ask) {
         };
         List<Gathering.Floor> floors =
                 leaders.floors().stream().filter(floor -> floor.least() > 0).toList();
-        return byRank.or(() -> floors.isEmpty()
+        return byRank.or(() -> floors.isEmpty() || !leaders.variants().isEmpty()
                 ? Optional.empty()
                 : new LeadingGroups(fragment, new Gathering.Leaders(null, 0, floors), ask).find(named));
     }

@@ -1,6 +1,8 @@
 package io.minitable.query.gather;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.minitable.estimate.Variant;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Gathering.Rank;
 import io.minitable.query.fetch.Feed;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * that, everything.
  *
  * <p>Within partitions, each has its own bar. Only those whose bounds are too loose send everything, and they are mostly the small ones.
+ *
+ * <p>Where the sample is read in hash parts, each part of a shard names its leaders. Every variant then has its own bar, and its own bounds
+ * from the parts that it has.
  */
 final class LeadingGroups {
     static final int MAX_LEADERS = 50_000;
@@ -126,8 +131,9 @@ final class LeadingGroups {
 
     /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
     Optional<Chosen> find(int leaderCount) {
-        if (!wanted.partition().isEmpty()) {
-            return Round.askForAtMost(MAX_LEADERS, opening(leaderCount), shards).flatMap(this::ofEachPartition);
+        if (wanted.isDivided()) {
+            return Round.askForAtMost(MAX_LEADERS, opening(leaderCount), shards)
+                    .flatMap(wanted.variants().isEmpty() ? this::ofEachPartition : this::ofEachVariant);
         }
         var leaders = new Bounds(Round.ask(opening(leaderCount), shards), Double.NaN);
         return completed(leaders).or(() -> aboveShare(leaders).flatMap(this::completed));
@@ -139,7 +145,11 @@ final class LeadingGroups {
 
     private Top top(int count) {
         return new Top(
-                wanted.partition().stream().map(fragment.results()::get).toList(),
+                wanted.variants().isEmpty()
+                        ? wanted.partition().stream()
+                                .map(fragment.results()::get)
+                                .toList()
+                        : List.of(fragment.results().get(fragment.outputs().size() - 1)),
                 List.of(new SortKey(total, rank.merge() != Merge.MIN, rank.nullsMayLead())),
                 count);
     }
@@ -200,6 +210,26 @@ final class LeadingGroups {
                     .map(rest -> new Chosen(
                             Stream.concat(chosen.stream(), rest.stream()).toList(), first));
         });
+    }
+
+    /** One round completes the contenders of all the variants, in all their parts. */
+    private Optional<Chosen> ofEachVariant(Round first) {
+        if (!first.in(Variant.WHOLE).isCut()) {
+            return Optional.of(new Chosen(List.copyOf(first.groups()), true));
+        }
+        Map<Variant, Bounds> bounds = ImmutableMap.copyOf(Maps.transformEntries(
+                wanted.variants(),
+                (variant, own) -> new LeadingGroups(fragment, own, shards).new Bounds(first.in(variant), Double.NaN)));
+        if (!bounds.values().stream().allMatch(Bounds::rulesOutOthers)) {
+            return Optional.empty();
+        }
+        Map<List<@Nullable Object>, Group> contenders = new HashMap<>();
+        bounds.values().forEach(own -> own.contenders().forEach(group -> contenders.put(group.key(), group)));
+        return first.withAllParts(contenders.values())
+                .filter(all -> bounds.entrySet().stream()
+                        .allMatch(own -> own.getValue()
+                                .holdFor(List.copyOf(all.in(own.getKey()).groups()))))
+                .map(all -> new Chosen(List.copyOf(all.groups()), false));
     }
 
     /** Empty if they are too many. */

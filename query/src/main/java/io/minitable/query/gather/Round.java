@@ -1,5 +1,9 @@
 package io.minitable.query.gather;
 
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.estimate.Probe;
+import io.minitable.estimate.Variant;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.GroupKeys;
 import io.minitable.query.fetch.Feed;
@@ -110,9 +114,13 @@ final class Round {
     }
 
     private void add(int shard, List<@Nullable Object[]> rows) {
+        add(shard, rows, request.outputs().size());
+    }
+
+    private void add(int shard, List<@Nullable Object[]> rows, int keyCount) {
         rowsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).addAll(rows);
         for (var row : rows) {
-            List<@Nullable Object> key = GroupKeys.of(row, request.outputs().size());
+            List<@Nullable Object> key = GroupKeys.of(row, keyCount);
             Group group = groups.computeIfAbsent(key, _ -> new Group(key, new ArrayList<>(2), new BitSet()));
             group.parts.add(row);
             group.senders.set(shard);
@@ -126,6 +134,34 @@ final class Round {
                 .computeIfAbsent(valuesOf(keys, row), _ -> new Round(request, shards))
                 .add(shard, Collections.singletonList(row))));
         return partitions;
+    }
+
+    /**
+     * What was sent of a variant's hash parts, which are the last key, as a round of groups by the other keys. Each part of each shard
+     * counts as a shard.
+     */
+    Round in(Variant variant) {
+        var some = new Round(request, shards);
+        int last = request.outputs().size() - 1;
+        rowsByShard.forEach((shard, rows) -> {
+            for (var row : rows) {
+                int part = ((Number) requireNonNull(row[last])).intValue();
+                if (variant.includes(part)) {
+                    some.add(shard * Probe.PARTS + part, Collections.singletonList(row), last);
+                }
+            }
+        });
+        return some;
+    }
+
+    /** Fetches all the hash parts of some groups of {@link #in}, unless those are too many. */
+    Optional<Round> withAllParts(Collection<Group> wanted) {
+        if (wanted.size() > MAX_NAMED_GROUPS) {
+            return Optional.empty();
+        }
+        requireCopyableKeys(wanted);
+        List<Scalar> names = naming(request, partsOf(wanted));
+        return Optional.of(ask(request.withTop(null).withHaving(names.subList(0, names.size() - 1)), shards));
     }
 
     private static List<@Nullable Object> valuesOf(List<Integer> keys, @Nullable Object[] row) {

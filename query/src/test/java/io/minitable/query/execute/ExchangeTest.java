@@ -174,6 +174,27 @@ class ExchangeTest {
                 random, Stream.generate(() -> distinctPanel(random)).limit(3).toList());
     }
 
+    /** With few values the gateway slides the windows, and with many the owners do. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1_000_000})
+    void aRollingDistinctCountIsThatOfAFreshScan(long leastValues) {
+        load(3_000, new SplittableRandom(leastValues));
+        var gateway = new Gateway(leastValues);
+        String sql = """
+                SELECT h, ok, count(DISTINCT visitor), count(DISTINCT bytes) FILTER (WHERE at >= h)
+                FROM (SELECT DISTINCT date_trunc('hour', at) h FROM clicks) hours
+                JOIN clicks ON at >= h - interval '2 hours' AND at < h + interval '1 hour' GROUP BY 1, 2""";
+        for (int rows : List.of(0, 20, 20, 1_000)) {
+            churn(rows);
+            PreparedQuery query = tables.prepare(sql, "100%");
+
+            assertThat(answer(sql, query, query.joinedPlan(1).orElseThrow().plan(), null, gateway::fetch))
+                    .hasSizeGreaterThan(4)
+                    .isEqualTo(answer(sql, query, query.withoutRoom().plan(1L), null, shards::scan));
+        }
+        assertThat(owners.merges > 0).isEqualTo(leastValues == 100);
+    }
+
     /** Its order has all the keys, so that it has one right answer. */
     private static String panelOfManyGroups(RandomGenerator random) {
         String key = pick(

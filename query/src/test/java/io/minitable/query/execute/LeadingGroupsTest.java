@@ -6,6 +6,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.estimate.Probe;
 import io.minitable.estimate.Refusal;
 import io.minitable.estimate.Unsettled;
+import io.minitable.estimate.Variant;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Plan;
 import io.minitable.planner.Read;
@@ -89,6 +90,50 @@ class LeadingGroupsTest extends OnCrawlTables {
                 random.nextInt(1, 4));
 
         assertSameAsWithAllGroups(sql, any.apply(List.of("100%", "100%", "50%")), random.nextInt(1, 6));
+    }
+
+    /** An aggregate of a top list is tested on halves of the sample and without thin groups, and each of those has leaders of its own. */
+    @ParameterizedTest
+    @MethodSource("fewerSeeds")
+    void theFirstGroupsOfEachVariantAreThoseOfItsWholeOrder(int seed) {
+        var random = new SplittableRandom(seed);
+        Function<List<String>, String> any = choices -> choices.get(random.nextInt(choices.size()));
+        String sql = ofLeaders(
+                any.apply(List.of("host", "bytes % 211", "CASE WHEN lang = 'en' THEN host ELSE url END")),
+                any.apply(List.of(
+                        "count(*)", "sum(bytes)", "sum(score - 30)", "sum(score - 60) FILTER (WHERE lang = 'ja')")),
+                random.nextInt(1, 5));
+        PreparedQuery query = tables.prepare(sql, any.apply(List.of("50%", "80%")));
+        Plan plan = query.plan(1L);
+        List<Read> everything = plan.reads().stream()
+                .<Read>map(read -> withoutLeaders((Read.Partial) read))
+                .toList();
+        int shards = random.nextInt(1, 4);
+
+        for (Variant variant : Variant.values()) {
+            Relation last = variant.apply(plan.finalQuery());
+            assertThat(outcome(sql, query, new Plan(plan.reads(), last), shards))
+                    .as("%s in %s on %d shards", sql, variant, shards)
+                    .isEqualTo(outcome(sql, query, new Plan(everything, last), shards));
+        }
+    }
+
+    private static String ofLeaders(String key, String rank, int places) {
+        return "SELECT sum(n), sum(r) FROM (SELECT %s, count(*) n, %s r FROM docs GROUP BY 1 ORDER BY r DESC NULLS LAST, 1 LIMIT %d) t"
+                .formatted(key, rank, places);
+    }
+
+    @Test
+    void aTopListThatIsTestedOnHalvesLeavesMostGroupsOnTheShards() {
+        String key = "CASE WHEN bytes % 2 = 0 THEN lang || bytes % 12 ELSE url END";
+        tables.run("SELECT %s, count(*) FROM docs GROUP BY 1".formatted(key), "100%", 2);
+        long all = tables.rowsShipped();
+        PreparedQuery query = tables.prepare(ofLeaders(key, "count(*)", 1), "80%");
+        Plan plan = query.plan(1L);
+
+        tables.run(query, new Plan(plan.reads(), PreparedQuery.unprobed(plan.finalQuery())), 2);
+
+        assertThat(tables.rowsShipped()).isLessThan(all / 2);
     }
 
     @Test

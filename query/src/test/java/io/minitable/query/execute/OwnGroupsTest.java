@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.Read;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +47,8 @@ class OwnGroupsTest extends OnCrawlTables {
             SELECT count(*), count(*) FILTER (WHERE score > (SELECT avg(score) FROM docs e # WHERE e.ok = d.ok AND e.fetched::date = d.fetched::date)) FROM docs d #
             SELECT (SELECT count(*) FROM langs WHERE code > lang), count(*) FROM docs # GROUP BY 1
             SELECT d, count(DISTINCT bytes % 20), count(*) FROM @ JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' AND ok GROUP BY 1
+            SELECT d::date, ok, count(DISTINCT host), count(DISTINCT bytes % 20) FILTER (WHERE lang = 'en' AND fetched >= d), max(bytes), avg(score) FROM @ JOIN docs # ON fetched < d + interval '1 day' GROUP BY 1, 2
+            SELECT d, family, count(DISTINCT bytes % 20) FROM @ JOIN (docs # JOIN langs ON lang = code) ON fetched::date BETWEEN d::date - 2 AND d::date GROUP BY 1, 2
             SELECT d, count(DISTINCT bytes % 20) FROM docs #, @ WHERE fetched > d - interval '36 hours' AND fetched <= d GROUP BY 1
             SELECT d::date, count(DISTINCT lang) FILTER (WHERE fetched >= d), count(DISTINCT bytes % 20), sum(cost) FROM @ LEFT JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
             SELECT d, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE ok AND fetched::date BETWEEN d::date - 1 AND d::date) FROM @
@@ -149,6 +154,81 @@ class OwnGroupsTest extends OnCrawlTables {
 
         assertThat(tables.prepare(sql, "50%").joinedPlan(1).orElseThrow().sides())
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*) FILTER (WHERE ok OR %s)", "sum(CASE WHEN %s AND ok THEN bytes END)"})
+    void aListThatOnlyDecidesATestIsComputedOnce(String aggregate) {
+        String sql = "SELECT %s FROM docs"
+                .formatted(aggregate.formatted("lang IN (SELECT lang FROM docs GROUP BY 1 HAVING count(*) > 100)"));
+
+        assertThat(tables.prepare(sql, "100%").joinedPlan(1).orElseThrow().sides())
+                .hasSize(1);
+        assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT d, count(DISTINCT host) FROM @ JOIN docs ON fetched >= d - interval '2 days' AND fetched < d + interval '1 day' GROUP BY 1",
+                "SELECT d::date, count(DISTINCT host) FILTER (WHERE fetched > d - interval '1 day'), count(DISTINCT host) FROM @ LEFT JOIN docs ON fetched > d - interval '3 days' AND fetched <= d GROUP BY 1",
+                "SELECT d, (SELECT count(DISTINCT host) FROM docs WHERE fetched::date BETWEEN d::date - 2 AND d::date) FROM @",
+                "SELECT d, count(DISTINCT host) FROM (SELECT DISTINCT fetched::date d FROM docs) t JOIN docs ON fetched::date <= d GROUP BY 1"
+            })
+    void shardsCountARowOnceHoweverManyWindowsHaveIt(String template) {
+        String sql = template.replace("@", DAYS);
+
+        assertThat(tables.prepare(sql, "50%").joinedPlan(1).orElseThrow().allReads())
+                .filteredOn(read ->
+                        read instanceof Read.Partial partial && partial.gathering() instanceof Gathering.Summarized)
+                .isNotEmpty()
+                .allMatch(read -> !((Gathering.Summarized) ((Read.Partial) read).gathering())
+                        .windowsMicros()
+                        .isEmpty());
+        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 3)))
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"date_trunc('week', d)", "d::date", "d"})
+    void aGroupOfSeveralWindowsCountsAValueOnce(String key) {
+        String sql = """
+                SELECT %s, count(DISTINCT host) FROM generate_series(timestamp '2026-01-01', '2026-01-04', '12 hours') d
+                JOIN docs TABLESAMPLE BERNOULLI (50) ON fetched >= d - interval '1 day' AND fetched < d GROUP BY 1""".formatted(key);
+
+        assertThat(Crawl.comparable(sql, tables.run(sql, null, 2)))
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    @Test
+    void groupsAndTheirCoarserTotalsAreOneRead() {
+        String sql = """
+                SELECT lang, ok, n, m, (SELECT max(bytes) FROM docs) FROM (SELECT lang, sum(bytes) m FROM docs GROUP BY 1) a
+                JOIN (SELECT ok, lang, count(*) n FROM docs GROUP BY 1, 2) b USING (lang) ORDER BY 1, 2""";
+
+        assertThat(tables.prepare(sql, "100%").plan(1L).reads()).hasSize(1);
+        assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "family > 'a'; false",
+                "family = 'x' OR code < 'f'; false",
+                "family = 'x' OR ok; true",
+                "family IS NULL; true"
+            })
+    void aLeftJoinPadsNoRowThatItsConditionWouldDrop(String condition, boolean pads) {
+        String sql = "SELECT ok, count(*) FROM docs LEFT JOIN langs ON lang = code WHERE %s GROUP BY 1 ORDER BY 1"
+                .formatted(condition);
+
+        assertThat(tables.prepare(sql, "100%").joinedPlan(1).orElseThrow().sides())
+                .singleElement()
+                .matches(side -> side.onShards().isPadded() == pads);
+        assertThat(tables.run(sql, "100%", 2))
+                .isEqualTo(
+                        tables.unsplit(sql.replace("WHERE " + condition, "WHERE (%s) IS TRUE".formatted(condition))));
     }
 
     @Test

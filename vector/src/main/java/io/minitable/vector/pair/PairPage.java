@@ -170,6 +170,14 @@ public final class PairPage {
         return get(count, pair);
     }
 
+    long code(int pair) {
+        return get(code, pair);
+    }
+
+    long secondHalf(int pair) {
+        return get(secondHalf, pair);
+    }
+
     /** Whether a pair has the code of one in a list. */
     boolean hasCode(int pair, PairList list, int other) {
         return get(code, pair) == list.codes[other]

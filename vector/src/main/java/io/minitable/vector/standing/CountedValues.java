@@ -1,12 +1,15 @@
 package io.minitable.vector.standing;
 
+import io.minitable.vector.page.Page;
 import io.minitable.vector.pair.DistinctCounts;
 import io.minitable.vector.pair.PairPile;
 import io.minitable.vector.parallel.SpareCores;
+import java.util.function.IntUnaryOperator;
 
 /** One state of all the shards together: how often each value occurs in each hash part of each scope. */
-sealed interface CountedValues permits CountedValues.Distinct, RankedValues {
-    void makeRoom(int scopeCount);
+sealed interface CountedValues permits CountedValues.Distinct, RankedValues, RollingValues {
+    /** Makes room for so many scopes in all. The keys, without the hash part, are those of the rows that are new. */
+    void addScopes(int scopeCount, Page keys, IntUnaryOperator scopeOfRow);
 
     /** Applies some changes, whose owners are a scope above a hash part. The checkpoint may throw. */
     void add(PairPile changes, Runnable checkpoint);
@@ -18,7 +21,7 @@ sealed interface CountedValues permits CountedValues.Distinct, RankedValues {
 
     record Distinct(DistinctCounts counts) implements CountedValues {
         @Override
-        public void makeRoom(int scopeCount) {
+        public void addScopes(int scopeCount, Page keys, IntUnaryOperator scopeOfRow) {
             counts.makeRoom(scopeCount);
         }
 

@@ -3,10 +3,12 @@ package io.minitable.vector.standing;
 import io.minitable.estimate.statistics.Quantiles;
 import io.minitable.planner.Summary;
 import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.vector.page.Page;
 import io.minitable.vector.pair.PairPile;
 import io.minitable.vector.standing.Resolution.Stretch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** The values of each scope in order, as finely as their {@link Resolution} tells them apart. */
 final class RankedValues implements CountedValues {
@@ -29,7 +31,7 @@ final class RankedValues implements CountedValues {
     }
 
     @Override
-    public void makeRoom(int scopeCount) {
+    public void addScopes(int scopeCount, Page keys, IntUnaryOperator scopeOfRow) {
         while (scopes.size() < scopeCount) {
             scopes.add(new RankedCounts(1 << partBits, bytes -> sizeBytes += bytes));
         }

@@ -63,9 +63,12 @@ public final class SummaryColumns {
             boolean isWide =
                     ValueCounts.hasWideCodes(state.arguments().getFirst().type());
             states.add(
-                    resolution == null
-                            ? new CountedValues.Distinct(new DistinctCounts(isWide, partBits, subsets, mostTimes))
-                            : new RankedValues(resolution, partBits));
+                    resolution != null
+                            ? new RankedValues(resolution, partBits)
+                            : wanted.windowsMicros().isEmpty()
+                                    ? new CountedValues.Distinct(
+                                            new DistinctCounts(isWide, partBits, subsets, mostTimes))
+                                    : new RollingValues(isWide, partBits, subsets, mostTimes, wanted.windowsMicros()));
             pending.add(new PairPile(isWide));
         }
         wanted.summaries()
@@ -78,8 +81,11 @@ public final class SummaryColumns {
 
     void addRows(Page keys, boolean areUnique, LongConsumer room) {
         room.accept((long) keys.rowCount() * (Long.BYTES + Integer.BYTES) * columns.size());
+        int first = scopes.rowCount();
         scopes.addRows(keys, areUnique);
-        states.forEach(state -> state.makeRoom(scopes.count()));
+        var ofScopes = new Page(
+                keys.rowCount(), keys.columns().subList(0, keys.columns().size() - (partBits > 0 ? 1 : 0)));
+        states.forEach(state -> state.addScopes(scopes.count(), ofScopes, row -> scopes.scopeOf(first + row)));
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
     }
 
@@ -107,6 +113,8 @@ public final class SummaryColumns {
         for (int row : changedRows) {
             changed.set(scopes.scopeOf(row));
         }
+        // A value that comes or goes at one step moves the figures of its other steps.
+        changed.set(0, wanted.windowsMicros().isEmpty() ? 0 : scopes.count());
         int[] all = Bitmaps.rows(changed.toLongArray());
         int[] rows = changedRows.length == scopes.rowCount() ? changedRows : scopes.rowsOf(all);
         List<Runnable> batches = new ArrayList<>();
@@ -130,12 +138,16 @@ public final class SummaryColumns {
     private void writeDistinctCounts(int[] rows) {
         int[] owners = Arrays.stream(rows).map(scopes::scopeOf).toArray();
         for (int position = 0; position < columns.size(); position++) {
-            if (wanted.summaries().get(position / subsets.length) instanceof Summary.Distinct(int state, int times)) {
-                DistinctCounts counts = ((CountedValues.Distinct) states.get(state)).counts();
+            if (wanted.summaries().get(position / subsets.length)
+                    instanceof Summary.Distinct(int state, int times, Summary.Edge edge)) {
+                CountedValues values = states.get(state);
                 GrowingColumn column = columns.get(position);
                 int subset = position % subsets.length;
                 for (int i = 0; i < rows.length; i++) {
-                    column.set(rows[i], counts.valuesSeen(owners[i], subset, times), 0);
+                    long figure = edge == null
+                            ? ((CountedValues.Distinct) values).counts().valuesSeen(owners[i], subset, times)
+                            : ((RollingValues) values).change(owners[i], edge, subset, times);
+                    column.set(rows[i], figure, 0);
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.minitable.vector.standing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.vector.page.Page;
 import io.minitable.vector.pair.DistinctCounts;
 import io.minitable.vector.pair.PairList;
 import io.minitable.vector.pair.PairPage;
@@ -33,7 +34,7 @@ class CountedValuesTest {
         var distinct = new DistinctCounts(true, PART_BITS, SUBSETS, 2);
         var ranked = new RankedValues(Resolution.exact(true), PART_BITS);
         List<CountedValues> states = List.of(new CountedValues.Distinct(distinct), ranked);
-        states.forEach(state -> state.makeRoom(SCOPES));
+        states.forEach(state -> state.addScopes(SCOPES, new Page(0, List.of()), row -> row));
         List<Row> rows = new ArrayList<>();
         for (int step = 0; step < 24; step++) {
             long drift = (long) values * (step / 4 - 3);
