@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import java.util.Optional;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -23,7 +24,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Takes a top list's rows before its window functions are computed, so that servers send only those. A rank in the list's own order
+ * Takes a top list's rows or groups before its window functions are computed, so that servers send only those. A rank in the list's own order
  * depends on no later row, and a total of all the rows is read by itself.
  *
  * <pre>
@@ -33,6 +34,9 @@ import java.util.stream.Stream;
  */
 record LimitBeforeWindows(Reads reads) {
     static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
+
+    /** A larger limit on groups is mostly a guard that cuts nothing, and is not worth a scan for their total. */
+    private static final int MAX_GROUPS = 200;
 
     Relation apply(Relation operator) {
         return operator instanceof Limit limit
@@ -85,25 +89,31 @@ record LimitBeforeWindows(Reads reads) {
         }
         Relation rows = windowing.input();
         var sorted = new Sort(rows, order);
-        if (order.isEmpty()
-                || Pipeline.of(rows)
-                        .filter(pipeline -> !reads.hasFewRows(pipeline)
-                                && pipeline.isRepeatable(List.of())
-                                && pipeline.canInline(sorted.scalars()))
-                        .isEmpty()) {
+        boolean isOfRows = Pipeline.of(rows)
+                .filter(pipeline -> !reads.hasFewRows(pipeline) && pipeline.isRepeatable(List.of()) && pipeline.canInline(sorted.scalars()))
+                .isPresent();
+        boolean isOfGroups = count <= MAX_GROUPS && areGroups(rows) && rows.columns().containsAll(Trees.variables(sorted.scalars()));
+        if (order.isEmpty() || !(isOfRows || isOfGroups)) {
             return windowing;
         }
         Relation first = new Limit(sorted, count, 0);
         Relation ranked = ranks.isEmpty() ? first : new Windowing(first, ranks);
-        return new Project(
-                totals.isEmpty()
-                        ? ranked
-                        : new Join(
-                                JoinKind.INNER,
-                                ranked,
-                                new Aggregation(rows, List.of(), List.of(), totals),
-                                Constant.TRUE),
-                Binding.passThrough(windowing.columns()));
+        List<Binding> columns = Binding.passThrough(windowing.columns());
+        if (totals.isEmpty()) {
+            return new Project(ranked, columns);
+        }
+        Optional<Relation> total = isOfRows
+                ? Optional.of(new Aggregation(rows, List.of(), List.of(), totals))
+                : new GrandTotals(reads.variables()).of(rows, totals);
+        return total.<Relation>map(row -> new Project(new Join(JoinKind.INNER, ranked, row, Constant.TRUE), columns)).orElse(windowing);
+    }
+
+    /** Whether they are the groups of a large table, whose leaders rounds may find. */
+    private boolean areGroups(Relation rows) {
+        return rows instanceof Project project
+                ? areGroups(project.input())
+                : rows instanceof Aggregation groups
+                        && Pipeline.withSteps(groups.input()).filter(pipeline -> reads.canSummarize(pipeline, groups.keys())).isPresent();
     }
 
     private static boolean isRank(Window window) {

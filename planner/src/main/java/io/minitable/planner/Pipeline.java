@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.estimate.Formula;
 import io.minitable.estimate.Variant;
 import io.minitable.sql.fragment.Columns;
@@ -75,6 +76,9 @@ record Pipeline(
                                 .map(Step.Join.Key::value)
                                 .toList()))
                         .map(input -> input.then(SideDrafts.stepOf(join)));
+            case Join(JoinKind kind, Relation rows, Relation elements, Scalar condition)
+            when kind == JoinKind.LEFT && condition.equals(Constant.TRUE) ->
+                withOneForNone(elements).flatMap(padded -> flatten(rows, left).flatMap(input -> flatten(padded, input)));
             case Join join
             when join.kind() == JoinKind.INNER ->
                 flatten(join.left(), left)
@@ -82,6 +86,28 @@ record Pipeline(
                         .flatMap(input -> input.filtered(join.condition()));
             default -> Optional.empty();
         };
+    }
+
+    /** The elements of an array, or one NULL if it has none, as {@code LEFT JOIN unnest(tags) ON true} gives them. */
+    private static Optional<Relation> withOneForNone(Relation elements) {
+        if (elements instanceof Project project
+                && project.input().columns().containsAll(project.scalars())) {
+            return withOneForNone(project.input()).map(padded -> new Project(padded, project.bindings()));
+        }
+        if (!(elements instanceof Unnest unnest
+                && unnest.input().equals(Values.ONE_ROW)
+                && unnest.arrays().size() == 1
+                && unnest.arrays().getFirst() instanceof Binding(Variable element, Call call)
+                && call.name().equals("unnest"))) {
+            return Optional.empty();
+        }
+        return Optional.of(new Unnest(Values.ONE_ROW, List.of(new Binding(element, call.map(array -> new Call(
+                "case",
+                List.of(
+                        Scalars.call(">", Scalars.call("cardinality", array), Scalars.integer(0)),
+                        array,
+                        new Call("array", List.of(new Constant(null, element.type())), array.type())),
+                array.type()))))));
     }
 
     boolean canCompute(Scalar scalar) {

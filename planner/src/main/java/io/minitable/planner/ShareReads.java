@@ -1,5 +1,6 @@
 package io.minitable.planner;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -98,17 +99,19 @@ final class ShareReads {
         } else if (first.fragment().equals(second.fragment())
                 && Objects.equals(first.gathering(), second.gathering())) {
             return Optional.of(first);
-        } else if (Stream.of(first, second).anyMatch(read -> read.gathering() instanceof Gathering.Summarized)
-                || Stream.of(first, second)
-                        .allMatch(read ->
-                                read.gathering() != null || read.fragment().top() != null)
-                || endangers(first, second)
-                || endangers(second, first)) {
+        } else if (endangers(first, second) || endangers(second, first)) {
             return Optional.empty();
         }
-        List<PartialAggregate> aggregates = Stream.of(first, second)
-                .flatMap(read -> read.fragment().aggregates().stream())
-                .distinct()
+        Read.Partial counting = first.gathering() instanceof Gathering.Summarized ? first : second;
+        Gathering summaries = counting.gathering() instanceof Gathering.Summarized wanted ? wanted : null;
+        if (summaries == null
+                ? Stream.of(first, second).allMatch(read -> read.gathering() != null || read.fragment().top() != null)
+                : !Stream.of(first, second).allMatch(read -> canJoinSummaries(read, counting))) {
+            return Optional.empty();
+        }
+        List<PartialAggregate> aggregates = Stream.concat(
+                        Stream.of(first, second).flatMap(read -> read.fragment().totals().stream()).distinct(),
+                        statesOf(counting).stream())
                 .toList();
         return Optional.of(new Read.Partial(
                 first.name(),
@@ -117,7 +120,22 @@ final class ShareReads {
                 first.ranges(),
                 grouped(first.fragment(), keys, aggregates),
                 first.enough(),
-                null));
+                summaries));
+    }
+
+    /** Whether a read wants the same groups as one that counts values in all of its own, and the same summaries or none. */
+    private static boolean canJoinSummaries(Read.Partial read, Read.Partial counting) {
+        return read.fragment().outputs().equals(counting.fragment().outputs())
+                && read.fragment().top() == null
+                && (read.gathering() == null
+                        || (read.gathering() instanceof Gathering.Summarized wanted
+                                && wanted.leaders() == null
+                                && wanted.equals(counting.gathering())
+                                && statesOf(read).equals(statesOf(counting))));
+    }
+
+    private static List<PartialAggregate> statesOf(Read.Partial read) {
+        return read.fragment().aggregates().stream().filter(PartialAggregate::isState).toList();
     }
 
     /** Whether a read fetches all its groups, and each is part of one of the other's. */
@@ -166,22 +184,24 @@ final class ShareReads {
             return operator;
         }
         Fragment wanted = original.fragment();
-        Fragment served = ((Read.Partial) requireNonNull(shared.get(name))).fragment();
+        var server = (Read.Partial) requireNonNull(shared.get(name));
+        Fragment served = server.fragment();
         if (served.outputs().equals(wanted.outputs()) && served.aggregates().equals(wanted.aggregates())) {
             return new Relation.Raw(name, leaf.columns());
         }
-        List<Variable> columns = served.results().stream()
-                .map(result -> variables.create("shared", result.type()))
+        int firstSummary = served.outputs().size() + served.totals().size();
+        List<Variable> columns = Stream.concat(
+                        served.results().stream().limit(firstSummary).map(Variable::type),
+                        server.gathering() instanceof Gathering.Summarized all
+                                ? all.summaries().stream().flatMap(summary -> all.subsets().stream().map(_ -> summary.type()))
+                                : Stream.empty())
+                .map(type -> variables.create("shared", type))
                 .toList();
-        List<Binding> bindings = Streams.zip(
-                        leaf.columns().stream(),
-                        Stream.concat(
-                                wanted.outputs().stream().map(served.outputs()::indexOf),
-                                wanted.aggregates().stream()
-                                        .map(each -> served.outputs().size()
-                                                + served.aggregates().indexOf(each))),
-                        (column, position) -> new Binding(column, columns.get(position)))
-                .toList();
+        Stream<Integer> positions = Streams.concat(
+                wanted.outputs().stream().map(served.outputs()::indexOf),
+                wanted.totals().stream().map(each -> served.outputs().size() + served.totals().indexOf(each)),
+                IntStream.range(firstSummary, columns.size()).boxed());
+        List<Binding> bindings = Streams.zip(leaf.columns().stream(), positions.map(columns::get), Binding::new).toList();
         return new Project(new Relation.Raw(name, columns), bindings);
     }
 }

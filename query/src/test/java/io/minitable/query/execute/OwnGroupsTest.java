@@ -49,6 +49,8 @@ class OwnGroupsTest extends OnCrawlTables {
             SELECT d, count(DISTINCT bytes % 20), count(*) FROM @ JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' AND ok GROUP BY 1
             SELECT d::date, ok, count(DISTINCT host), count(DISTINCT bytes % 20) FILTER (WHERE lang = 'en' AND fetched >= d), max(bytes), avg(score) FROM @ JOIN docs # ON fetched < d + interval '1 day' GROUP BY 1, 2
             SELECT d, family, count(DISTINCT bytes % 20) FROM @ JOIN (docs # JOIN langs ON lang = code) ON fetched::date BETWEEN d::date - 2 AND d::date GROUP BY 1, 2
+            SELECT family, count(*), count(DISTINCT bytes % 20) FROM docs # LEFT JOIN langs ON (lang = code OR lang IS NULL AND code IS NULL) GROUP BY 1
+            SELECT coalesce(part, 'none'), count(*) FROM docs # LEFT JOIN LATERAL unnest(string_to_array(replace(lang, 'de', ''), 'n')) part ON true GROUP BY 1
             SELECT d, count(DISTINCT bytes % 20) FROM docs #, @ WHERE fetched > d - interval '36 hours' AND fetched <= d GROUP BY 1
             SELECT d::date, count(DISTINCT lang) FILTER (WHERE fetched >= d), count(DISTINCT bytes % 20), sum(cost) FROM @ LEFT JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
             SELECT d, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE ok AND fetched::date BETWEEN d::date - 1 AND d::date) FROM @
@@ -172,6 +174,7 @@ class OwnGroupsTest extends OnCrawlTables {
             strings = {
                 "SELECT d, count(DISTINCT host) FROM @ JOIN docs ON fetched >= d - interval '2 days' AND fetched < d + interval '1 day' GROUP BY 1",
                 "SELECT d::date, count(DISTINCT host) FILTER (WHERE fetched > d - interval '1 day'), count(DISTINCT host) FROM @ LEFT JOIN docs ON fetched > d - interval '3 days' AND fetched <= d GROUP BY 1",
+                "WITH days AS (SELECT generate_series(date '2026-01-01', date '2026-01-05', interval '1 day')::date d) SELECT d, count(DISTINCT host) FILTER (WHERE fetched::date = d), count(DISTINCT host) FROM days LEFT JOIN docs ON fetched::date BETWEEN d - 2 AND d GROUP BY 1",
                 "SELECT d, (SELECT count(DISTINCT host) FROM docs WHERE fetched::date BETWEEN d::date - 2 AND d::date) FROM @",
                 "SELECT d, count(DISTINCT host) FROM (SELECT DISTINCT fetched::date d FROM docs) t JOIN docs ON fetched::date <= d GROUP BY 1"
             })
@@ -198,6 +201,29 @@ class OwnGroupsTest extends OnCrawlTables {
 
         assertThat(Crawl.comparable(sql, tables.run(sql, null, 2)))
                 .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    @Test
+    void totalsAreReadWithTheDistinctCountsOfTheSameGroups() {
+        String sql = "SELECT (SELECT sum(bytes) FROM docs), count(DISTINCT host), count(*), (SELECT count(DISTINCT host) + max(bytes) FROM docs) FROM docs";
+
+        assertThat(tables.prepare(sql, "100%").plan(1L).reads()).hasSize(1);
+        assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
+    }
+
+    @Test
+    void aJoinOnEqualityOrTwoNullsIsLookedUpAndMatchesTheNulls() {
+        String sql = """
+                SELECT name, count(*) FROM docs JOIN (VALUES ('en', 'English'), (NULL, 'none')) t(code, name)
+                ON %s GROUP BY 1 ORDER BY 1""";
+        String spelledOut = sql.formatted("code IS NULL AND lang IS NULL OR lang = code");
+
+        assertThat(tables.prepare(spelledOut, "100%").joinedPlan(1).orElseThrow().sides())
+                .singleElement()
+                .matches(side -> side.onShards().keyCount() == 1);
+        assertThat(tables.run(spelledOut, "100%", 2))
+                .hasSize(2)
+                .isEqualTo(tables.unsplit(sql.formatted("coalesce(lang, '') = coalesce(code, '')")));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.minitable.sql.rewrite;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.function.Scalars;
@@ -108,7 +109,7 @@ public final class PushFiltersDown {
         List<Scalar> above = new ArrayList<>();
         boolean keepsLeft = join.kind().keepsLeft();
         boolean keepsRight = join.kind().keepsRight();
-        for (Scalar condition : Scalars.conjuncts(join.condition())) {
+        for (Scalar condition : Lists.transform(Scalars.conjuncts(join.condition()), test -> asEquality(test, join))) {
             if (!keepsLeft && avoids(condition, join.right())) {
                 left.add(condition);
             } else {
@@ -132,6 +133,25 @@ public final class PushFiltersDown {
         left.addAll(impliedLeft);
         return Conditions.filter(
                 new Join(join.kind(), push(join.left(), left), push(join.right(), right), Scalars.and(on)), above);
+    }
+
+    /** Power BI joins on {@code a = b OR a IS NULL AND b IS NULL}. That can be looked up as {@code a IS NOT DISTINCT FROM b}, or as {@code a = b} if one is never NULL. */
+    private static Scalar asEquality(Scalar condition, Join join) {
+        if (condition instanceof Call or && or.name().equals("or") && or.arguments().size() == 2 && Trees.isMovable(or)) {
+            for (List<Scalar> cases : List.of(or.arguments(), or.arguments().reversed())) {
+                if (cases.getFirst() instanceof Call equal
+                        && equal.name().equals("=")
+                        && Set.copyOf(Scalars.conjuncts(cases.getLast()))
+                                .equals(equal.arguments().stream()
+                                        .map(operand -> Scalars.call("is null", Conditions.unwidened(operand)))
+                                        .collect(Collectors.toSet()))) {
+                    boolean hasNoNulls = equal.arguments().stream()
+                            .anyMatch(operand -> join.inputs().stream().anyMatch(input -> Nulls.isNeverNull(operand, input)));
+                    return hasNoNulls ? equal : Scalars.call("not", new Call("is distinct from", equal.arguments(), SqlType.BOOLEAN));
+                }
+            }
+        }
+        return condition;
     }
 
     /** If one side's column is compared with a constant, so can be the column that it must equal on the other side. */
