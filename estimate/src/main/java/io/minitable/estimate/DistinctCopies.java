@@ -1,24 +1,23 @@
 package io.minitable.estimate;
 
+import com.google.common.collect.Streams;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Affine;
+import io.minitable.sql.rewrite.Distinctions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.types.SqlType;
-import io.minitable.types.value.Interval;
 import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.Map;
@@ -60,8 +59,24 @@ record DistinctCopies(Relation rows, List<Variable> marks) {
                                         new Join(join.kind(), left.rows, right.rows, join.condition()),
                                         Stream.concat(left.marks.stream(), right.marks.stream())
                                                 .toList())));
+            case SetOperation union
+            when sameness.stream().anyMatch(value -> Distinctions.labelsBranches(value, union)) ->
+                Optional.of(new DistinctCopies(rows, List.of()))
+                        .filter(_ ->
+                                union.inputs().stream().allMatch(side -> differIn(side, union, sameness, scaling)));
             default -> Optional.empty();
         };
+    }
+
+    /** Whether the copies within one side of a union differ, with no need of marks. */
+    private static boolean differIn(Relation side, SetOperation union, List<Scalar> sameness, Scaling scaling) {
+        var renaming = new Project(
+                side,
+                Streams.zip(union.columns().stream(), side.columns().stream(), Binding::new)
+                        .toList());
+        return projected(renaming, sameness, scaling)
+                .filter(copies -> copies.marks.isEmpty())
+                .isPresent();
     }
 
     private static Optional<DistinctCopies> projected(Project project, List<Scalar> sameness, Scaling scaling) {
@@ -83,9 +98,12 @@ record DistinctCopies(Relation rows, List<Variable> marks) {
     private Optional<DistinctCopies> unnested(List<Binding> arrays, List<Scalar> sameness, Variables variables) {
         Binding set = arrays.getFirst();
         boolean isMarked = PlanFunction.FIRST_OF_EQUALS.is(arrays.getLast().value());
-        if (arrays.size() > (isMarked ? 2 : 1) || sameness.stream().noneMatch(value -> tellsApart(value, set))) {
+        if (arrays.size() > (isMarked ? 2 : 1)
+                || sameness.stream()
+                        .noneMatch(value -> Distinctions.tellsApart(
+                                value, set.variable(), Distinctions.isDailySeries(set.value())))) {
             return Optional.empty();
-        } else if (isSeries(set.value())) {
+        } else if (Distinctions.isSeries(set.value())) {
             return Optional.of(new DistinctCopies(new Unnest(rows, arrays), marks));
         }
         // Shards compare elements as texts.
@@ -98,22 +116,6 @@ record DistinctCopies(Relation rows, List<Variable> marks) {
                 : variables.bind("first", PlanFunction.FIRST_OF_EQUALS.call(SqlType.BOOLEAN, set.value()));
         return Optional.of(
                 new DistinctCopies(new Unnest(rows, List.of(set, isFirst)), Trees.append(marks, isFirst.variable())));
-    }
-
-    private static boolean isSeries(Scalar set) {
-        return set instanceof Call call && call.name().equals("generate_series");
-    }
-
-    /** The times of a series whose step is a day or more also have different dates. */
-    private static boolean tellsApart(Scalar value, Binding set) {
-        if (!(value instanceof Cast(Scalar operand, SqlType type)) || !Affine.isTimestamp(operand)) {
-            return value.equals(set.variable());
-        }
-        boolean isDaily = isSeries(set.value())
-                && set.value().children().getLast() instanceof Constant(Interval step, var _)
-                && step.micros() == 0
-                && Math.min(step.days(), step.months()) >= 0;
-        return (Affine.isTimestamp(value) || (isDaily && type.is(PgType.DATE))) && tellsApart(operand, set);
     }
 
     /** Conditions that one of the copies that agree meets. A row that an outer join has padded has no mark. */

@@ -1,6 +1,7 @@
 package io.minitable.planner;
 
 import com.google.common.collect.Streams;
+import io.minitable.sql.rewrite.Distinctions;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -36,10 +37,12 @@ record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scala
     }
 
     Relation apply(Relation operator) {
-        if (!(operator instanceof Aggregation groups)
-                || !groups.aggregates().stream()
-                        .allMatch(each ->
-                                each.value() instanceof Aggregate aggregate && SplitAggregates.isPlain(aggregate))) {
+        if (!(operator instanceof Aggregation groups)) {
+            return operator;
+        }
+        boolean arePlain =
+                groups.aggregates().stream().allMatch(each -> SplitAggregates.isPlain((Aggregate) each.value()));
+        if (!arePlain && !isWithinBranches(groups)) {
             return operator;
         }
         List<Relation> branches = branchesOf(groups.input());
@@ -49,6 +52,10 @@ record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scala
         if (branches.size() < 2 || !branches.stream().allMatch(branch -> serversCompute.test(branch, operands))) {
             return operator;
         }
+        if (!arePlain) {
+            return new Project(
+                    union(branches, groups.keys(), groups.aggregates()), Binding.passThrough(groups.columns()));
+        }
         var split = new SplitAggregates(variables, groups.keys());
         List<Binding> results = groups.aggregates().stream()
                 .map(each -> new Binding(each.variable(), split.merged((Aggregate) each.value())))
@@ -56,14 +63,23 @@ record AggregateEachBranch(Variables variables, BiPredicate<Relation, List<Scala
         if (groups.keys().isEmpty() && split.partials().isEmpty()) {
             return operator;
         }
+        return split.over(union(branches, groups.keys(), split.partials()), groups.groupingSets(), results);
+    }
+
+    /** Whether a key names the branch, so that no group has to be merged. */
+    private static boolean isWithinBranches(Aggregation groups) {
+        return groups.groupingSets().isEmpty()
+                && groups.scalars().stream().noneMatch(SplitAggregates::isGrouping)
+                && groups.keys().stream().anyMatch(key -> Distinctions.labelsBranches(key.value(), groups.input()));
+    }
+
+    private Relation union(List<Relation> branches, List<Binding> keys, List<Binding> aggregates) {
         List<Variable> columns = Binding.variables(
-                Stream.concat(groups.keys().stream(), split.partials().stream()).toList());
-        Relation parts = branches.stream()
-                .<Relation>map(
-                        branch -> new Aggregation(branch, renamed(groups.keys()), List.of(), renamed(split.partials())))
+                Stream.concat(keys.stream(), aggregates.stream()).toList());
+        return branches.stream()
+                .<Relation>map(branch -> new Aggregation(branch, renamed(keys), List.of(), renamed(aggregates)))
                 .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, columns))
                 .orElseThrow();
-        return split.over(parts, groups.groupingSets(), results);
     }
 
     private List<Binding> renamed(List<Binding> bindings) {

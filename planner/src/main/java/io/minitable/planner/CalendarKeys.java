@@ -1,12 +1,11 @@
 package io.minitable.planner;
 
+import io.minitable.sql.rewrite.Distinctions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
-import io.minitable.types.value.Interval;
-import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.Set;
 
@@ -28,17 +27,10 @@ final class CalendarKeys {
                                 .allMatch(key -> tell(values, scan.columns().get(key), false));
             case Relation.Unnest(Relation input, List<Binding> arrays) ->
                 input.equals(Relation.Values.ONE_ROW)
-                        && arrays.stream()
-                                .anyMatch(array -> array.value() instanceof Scalar.Call series
-                                        && arrays.size() == 1
-                                        && series.name().equals("generate_series")
-                                        && tell(
-                                                values,
-                                                array.variable(),
-                                                SlidingWindow.microsOf(series.arguments()
-                                                                .getLast())
-                                                        .filter(step -> step >= Interval.DAY_MICROS)
-                                                        .isPresent()));
+                        && arrays.size() == 1
+                        && arrays.getFirst() instanceof Binding(Scalar.Variable time, Scalar series)
+                        && Distinctions.isSeries(series)
+                        && tell(values, time, Distinctions.isDailySeries(series));
             default -> false;
         };
     }
@@ -49,22 +41,13 @@ final class CalendarKeys {
                 .toList();
     }
 
-    /** Whether one of the values is the column, or its date if no two of its times are on one day. */
-    private static boolean tell(List<Scalar> values, Scalar column, boolean isOfDays) {
-        return values.stream()
-                .anyMatch(value -> value.equals(column)
-                        || (value instanceof Scalar.Cast cast
-                                && (SlidingWindow.keepsTime(cast)
-                                        || (isOfDays
-                                                && cast.type().is(PgType.DATE)
-                                                && SlidingWindow.isTime(
-                                                        cast.value().type())))
-                                && tell(List.of(cast.value()), column, isOfDays)));
+    private static boolean tell(List<Scalar> values, Scalar column, boolean isDaily) {
+        return values.stream().anyMatch(value -> Distinctions.tellsApart(value, column, isDaily));
     }
 
     private static boolean isOfDays(Scalar time) {
         return time instanceof Scalar.Cast cast
-                ? SlidingWindow.keepsTime(cast) && isOfDays(cast.value())
+                ? Distinctions.keepsTime(cast) && isOfDays(cast.value())
                 : time instanceof Scalar.Call call
                         && call.name().equals("date_trunc")
                         && call.arguments().getFirst() instanceof Scalar.Constant(String unit, var _)

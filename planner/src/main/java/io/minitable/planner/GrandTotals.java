@@ -1,18 +1,18 @@
 package io.minitable.planner;
 
-import io.minitable.types.value.PgType;
-import io.minitable.sql.tree.Binding;
-import io.minitable.sql.tree.Variables;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Variables;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,9 @@ record GrandTotals(Variables variables) {
         }
         if (!(groups instanceof Aggregation byKeys)
                 || !byKeys.groupingSets().isEmpty()
-                || Pipeline.of(byKeys.input()).filter(rows -> rows.isRepeatable(byKeys.keys())).isEmpty()) {
+                || Pipeline.of(byKeys.input())
+                        .filter(rows -> rows.isRepeatable(byKeys.keys()))
+                        .isEmpty()) {
             return Optional.empty();
         }
         var ofRows = new Aggregates(variables);
@@ -43,7 +45,8 @@ record GrandTotals(Variables variables) {
             var sum = (Aggregate) total.value();
             if (sum.name().equals("sum") && sum.filter() == null) {
                 added(sum.arguments().getFirst(), Trees.definitions(byKeys.aggregates()), ofRows)
-                        .ifPresent(value -> results.add(new Binding(total.variable(), Numbers.stored(value, sum.type()))));
+                        .ifPresent(
+                                value -> results.add(new Binding(total.variable(), Numbers.stored(value, sum.type()))));
             }
         }
         return Optional.of(results)
@@ -56,7 +59,9 @@ record GrandTotals(Variables variables) {
         if (value instanceof Call call && (FinalFunction.SCALED.is(call) || FinalFunction.STORED.is(call))) {
             Scalar operand = call.arguments().getFirst();
             boolean keepsDigits = call.type().is(PgType.FLOAT8)
-                    || (Numbers.isExact(operand.type()) && Numbers.isExact(call.type()) && operand.type().scale() <= call.type().scale());
+                    || (Numbers.isExact(operand.type())
+                            && Numbers.isExact(call.type())
+                            && operand.type().scale() <= call.type().scale());
             return keepsDigits
                     ? added(operand, aggregates, ofRows).map(sum -> call.map(each -> each.equals(operand) ? sum : each))
                     : Optional.empty();

@@ -1,6 +1,7 @@
 package io.minitable.planner;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Distinctions;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -38,7 +39,7 @@ record JoinBySteps(Variables variables) {
 
         Scalar onSteps = Scalars.and(shared.stream().map(bySteps::apply).toList());
         if (!JoinKeys.of(shared, inputs.other()).keys().isEmpty()
-                || steps.keySet().stream().map(Scalar::type).noneMatch(SlidingWindow::isTime)
+                || steps.keySet().stream().map(Scalar::type).noneMatch(Distinctions::isTime)
                 || steps.keySet().stream()
                         .anyMatch(step -> EarlyGroups.isMeasurement(step) || !GroupKeys.canIdentify(step.type()))) {
             return Optional.empty();

@@ -1,6 +1,5 @@
 package io.minitable.planner;
 
-import java.util.Optional;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -90,9 +90,12 @@ record LimitBeforeWindows(Reads reads) {
         Relation rows = windowing.input();
         var sorted = new Sort(rows, order);
         boolean isOfRows = Pipeline.of(rows)
-                .filter(pipeline -> !reads.hasFewRows(pipeline) && pipeline.isRepeatable(List.of()) && pipeline.canInline(sorted.scalars()))
+                .filter(pipeline -> !reads.hasFewRows(pipeline)
+                        && pipeline.isRepeatable(List.of())
+                        && pipeline.canInline(sorted.scalars()))
                 .isPresent();
-        boolean isOfGroups = count <= MAX_GROUPS && areGroups(rows) && rows.columns().containsAll(Trees.variables(sorted.scalars()));
+        boolean isOfGroups =
+                count <= MAX_GROUPS && areGroups(rows) && rows.columns().containsAll(Trees.variables(sorted.scalars()));
         if (order.isEmpty() || !(isOfRows || isOfGroups)) {
             return windowing;
         }
@@ -105,7 +108,8 @@ record LimitBeforeWindows(Reads reads) {
         Optional<Relation> total = isOfRows
                 ? Optional.of(new Aggregation(rows, List.of(), List.of(), totals))
                 : new GrandTotals(reads.variables()).of(rows, totals);
-        return total.<Relation>map(row -> new Project(new Join(JoinKind.INNER, ranked, row, Constant.TRUE), columns)).orElse(windowing);
+        return total.<Relation>map(row -> new Project(new Join(JoinKind.INNER, ranked, row, Constant.TRUE), columns))
+                .orElse(windowing);
     }
 
     /** Whether they are the groups of a large table, whose leaders rounds may find. */
@@ -113,7 +117,9 @@ record LimitBeforeWindows(Reads reads) {
         return rows instanceof Project project
                 ? areGroups(project.input())
                 : rows instanceof Aggregation groups
-                        && Pipeline.withSteps(groups.input()).filter(pipeline -> reads.canSummarize(pipeline, groups.keys())).isPresent();
+                        && Pipeline.withSteps(groups.input())
+                                .filter(pipeline -> reads.canSummarize(pipeline, groups.keys()))
+                                .isPresent();
     }
 
     private static boolean isRank(Window window) {

@@ -1,6 +1,5 @@
 package io.minitable.planner;
 
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.estimate.Formula;
 import io.minitable.estimate.Variant;
 import io.minitable.sql.fragment.Columns;
@@ -21,6 +20,7 @@ import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
@@ -78,7 +78,8 @@ record Pipeline(
                         .map(input -> input.then(SideDrafts.stepOf(join)));
             case Join(JoinKind kind, Relation rows, Relation elements, Scalar condition)
             when kind == JoinKind.LEFT && condition.equals(Constant.TRUE) ->
-                withOneForNone(elements).flatMap(padded -> flatten(rows, left).flatMap(input -> flatten(padded, input)));
+                withOneForNone(elements)
+                        .flatMap(padded -> flatten(rows, left).flatMap(input -> flatten(padded, input)));
             case Join join
             when join.kind() == JoinKind.INNER ->
                 flatten(join.left(), left)
@@ -90,8 +91,7 @@ record Pipeline(
 
     /** The elements of an array, or one NULL if it has none, as {@code LEFT JOIN unnest(tags) ON true} gives them. */
     private static Optional<Relation> withOneForNone(Relation elements) {
-        if (elements instanceof Project project
-                && project.input().columns().containsAll(project.scalars())) {
+        if (elements instanceof Project project && project.input().columns().containsAll(project.scalars())) {
             return withOneForNone(project.input()).map(padded -> new Project(padded, project.bindings()));
         }
         if (!(elements instanceof Unnest unnest
@@ -101,13 +101,17 @@ record Pipeline(
                 && call.name().equals("unnest"))) {
             return Optional.empty();
         }
-        return Optional.of(new Unnest(Values.ONE_ROW, List.of(new Binding(element, call.map(array -> new Call(
-                "case",
-                List.of(
-                        Scalars.call(">", Scalars.call("cardinality", array), Scalars.integer(0)),
-                        array,
-                        new Call("array", List.of(new Constant(null, element.type())), array.type())),
-                array.type()))))));
+        return Optional.of(new Unnest(
+                Values.ONE_ROW,
+                List.of(new Binding(
+                        element,
+                        call.map(array -> new Call(
+                                "case",
+                                List.of(
+                                        Scalars.call(">", Scalars.call("cardinality", array), Scalars.integer(0)),
+                                        array,
+                                        new Call("array", List.of(new Constant(null, element.type())), array.type())),
+                                array.type()))))));
     }
 
     boolean canCompute(Scalar scalar) {

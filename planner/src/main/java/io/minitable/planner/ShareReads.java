@@ -1,6 +1,5 @@
 package io.minitable.planner;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -105,12 +105,16 @@ final class ShareReads {
         Read.Partial counting = first.gathering() instanceof Gathering.Summarized ? first : second;
         Gathering summaries = counting.gathering() instanceof Gathering.Summarized wanted ? wanted : null;
         if (summaries == null
-                ? Stream.of(first, second).allMatch(read -> read.gathering() != null || read.fragment().top() != null)
+                ? Stream.of(first, second)
+                        .allMatch(read ->
+                                read.gathering() != null || read.fragment().top() != null)
                 : !Stream.of(first, second).allMatch(read -> canJoinSummaries(read, counting))) {
             return Optional.empty();
         }
         List<PartialAggregate> aggregates = Stream.concat(
-                        Stream.of(first, second).flatMap(read -> read.fragment().totals().stream()).distinct(),
+                        Stream.of(first, second)
+                                .flatMap(read -> read.fragment().totals().stream())
+                                .distinct(),
                         statesOf(counting).stream())
                 .toList();
         return Optional.of(new Read.Partial(
@@ -135,7 +139,9 @@ final class ShareReads {
     }
 
     private static List<PartialAggregate> statesOf(Read.Partial read) {
-        return read.fragment().aggregates().stream().filter(PartialAggregate::isState).toList();
+        return read.fragment().aggregates().stream()
+                .filter(PartialAggregate::isState)
+                .toList();
     }
 
     /** Whether a read fetches all its groups, and each is part of one of the other's. */
@@ -193,15 +199,19 @@ final class ShareReads {
         List<Variable> columns = Stream.concat(
                         served.results().stream().limit(firstSummary).map(Variable::type),
                         server.gathering() instanceof Gathering.Summarized all
-                                ? all.summaries().stream().flatMap(summary -> all.subsets().stream().map(_ -> summary.type()))
+                                ? all.summaries().stream()
+                                        .flatMap(summary ->
+                                                all.subsets().stream().map(_ -> summary.type()))
                                 : Stream.empty())
                 .map(type -> variables.create("shared", type))
                 .toList();
         Stream<Integer> positions = Streams.concat(
                 wanted.outputs().stream().map(served.outputs()::indexOf),
-                wanted.totals().stream().map(each -> served.outputs().size() + served.totals().indexOf(each)),
+                wanted.totals().stream()
+                        .map(each -> served.outputs().size() + served.totals().indexOf(each)),
                 IntStream.range(firstSummary, columns.size()).boxed());
-        List<Binding> bindings = Streams.zip(leaf.columns().stream(), positions.map(columns::get), Binding::new).toList();
+        List<Binding> bindings = Streams.zip(leaf.columns().stream(), positions.map(columns::get), Binding::new)
+                .toList();
         return new Project(new Relation.Raw(name, columns), bindings);
     }
 }

@@ -119,7 +119,9 @@ final class SlideWindows {
         List<Scalar> bounds = new ArrayList<>(join.onSteps());
         Stream.ofNullable(aggregate.filter())
                 .flatMap(filter -> Scalars.conjuncts(filter).stream())
-                .flatMap(test -> test instanceof Scalar.Call equal && equal.name().equals("=") && !join.inputs().isOfRows(equal)
+                .flatMap(test -> test instanceof Scalar.Call equal
+                                && equal.name().equals("=")
+                                && !join.inputs().isOfRows(equal)
                         ? Stream.of(">=", "<=").map(bound -> new Scalar.Call(bound, equal.arguments(), equal.type()))
                         : Stream.of(test))
                 .forEach(test -> (join.inputs().isOfRows(test) ? ofRows : bounds)

@@ -1,12 +1,12 @@
 package io.minitable.planner;
 
 import com.google.common.math.LongMath;
+import io.minitable.sql.rewrite.Distinctions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.types.SqlType;
 import io.minitable.types.value.Interval;
 import io.minitable.types.value.PgType;
 import java.util.ArrayList;
@@ -33,7 +33,9 @@ record SlidingWindow(Scalar step, List<Bound> bounds) {
             boolean isUpper = call.name().startsWith("<") == (side == 0);
             long micros = day.micros - step.micros + (call.name().endsWith("=") == isUpper ? 1 : 0);
             return Optional.of(new Bound(call, isUpper, step.time, day.time, micros))
-                    .filter(_ -> isTime(step.time.type()) && inputs.isOfRows(step.time) && inputs.isOfOther(day.time));
+                    .filter(_ -> Distinctions.isTime(step.time.type())
+                            && inputs.isOfRows(step.time)
+                            && inputs.isOfOther(day.time));
         }
     }
 
@@ -42,7 +44,7 @@ record SlidingWindow(Scalar step, List<Bound> bounds) {
         private static final long MAX_MICROS = 100_000 * Interval.DAY_MICROS;
 
         static Shifted of(Scalar value) {
-            if (value instanceof Cast cast && keepsTime(cast)) {
+            if (value instanceof Cast cast && Distinctions.keepsTime(cast)) {
                 return of(cast.value());
             } else if (value instanceof Call call
                     && Set.of("+", "-").contains(call.name())
@@ -94,20 +96,8 @@ record SlidingWindow(Scalar step, List<Bound> bounds) {
                 .toList();
     }
 
-    static boolean isTime(SqlType type) {
-        return type.is(PgType.DATE) || type.is(PgType.TIMESTAMP) || type.is(PgType.TIMESTAMPTZ);
-    }
-
-    /** Whether it leaves a time as it is. A session's zone is a call of its own, and never a cast. */
-    static boolean keepsTime(Cast cast) {
-        return isTime(cast.value().type())
-                && isTime(cast.type())
-                && !cast.type().is(PgType.DATE)
-                && cast.type().equals(SqlType.of(cast.type().kind()));
-    }
-
     /** Of a constant number of days, or an interval without months. */
-    static Optional<Long> microsOf(Scalar span) {
+    private static Optional<Long> microsOf(Scalar span) {
         return switch (span) {
             case Constant(Integer days, var _) -> Optional.of(LongMath.saturatedMultiply(days, Interval.DAY_MICROS));
             case Constant(Interval(int months, int days, long micros), var _)

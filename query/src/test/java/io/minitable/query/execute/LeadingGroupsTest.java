@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.MinitableException;
@@ -21,6 +20,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -138,17 +138,23 @@ class LeadingGroupsTest extends OnCrawlTables {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = ';', value = {
-        "sum(cost) / sum(sum(cost)) OVER (); true",
-        "rank() OVER (ORDER BY sum(cost) DESC NULLS LAST), sum(count(bytes) FILTER (WHERE ok)) OVER (); true",
-        "sum(round(sum(cost))) OVER (); false",
-        "count(*) OVER (), sum(count(DISTINCT lang)) OVER (); false"})
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "sum(cost) / sum(sum(cost)) OVER (); true",
+                "rank() OVER (ORDER BY sum(cost) DESC NULLS LAST), sum(count(bytes) FILTER (WHERE ok)) OVER (); true",
+                "sum(round(sum(cost))) OVER (); false",
+                "count(*) OVER (), sum(count(DISTINCT lang)) OVER (); false"
+            })
     void aTopListWithRanksOrGrandTotalsFetchesOnlyItsLeaders(String windows, boolean hasRounds) {
-        String sql = "SELECT bytes, sum(cost), %s FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 2".formatted(windows);
+        String sql = "SELECT bytes, sum(cost), %s FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 2"
+                .formatted(windows);
 
-        assertThat(tables.prepare(sql, "100%").plan(1L).reads().stream().anyMatch(read -> ((Read.Partial) read).gathering() instanceof Gathering.Leaders))
+        assertThat(tables.prepare(sql, "100%").plan(1L).reads().stream()
+                        .anyMatch(read -> ((Read.Partial) read).gathering() instanceof Gathering.Leaders))
                 .isEqualTo(hasRounds);
-        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 3))).isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 3)))
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
     }
 
     @Test

@@ -51,6 +51,8 @@ class OwnGroupsTest extends OnCrawlTables {
             SELECT d, family, count(DISTINCT bytes % 20) FROM @ JOIN (docs # JOIN langs ON lang = code) ON fetched::date BETWEEN d::date - 2 AND d::date GROUP BY 1, 2
             SELECT family, count(*), count(DISTINCT bytes % 20) FROM docs # LEFT JOIN langs ON (lang = code OR lang IS NULL AND code IS NULL) GROUP BY 1
             SELECT coalesce(part, 'none'), count(*) FROM docs # LEFT JOIN LATERAL unnest(string_to_array(replace(lang, 'de', ''), 'n')) part ON true GROUP BY 1
+            SELECT date '2026-01-07' - n, count(DISTINCT bytes % 20) FROM generate_series(0, 9) n JOIN docs # ON fetched::date BETWEEN date '2026-01-07' - n - 2 AND date '2026-01-07' - n GROUP BY 1
+            SELECT k, count(DISTINCT b), percentile_disc(0.5) WITHIN GROUP (ORDER BY b) FROM (SELECT 'good' k, bytes % 20 b FROM docs # WHERE ok UNION ALL SELECT 'all', bytes % 30 FROM docs # UNION ALL SELECT family, 1 FROM (SELECT 'known' family FROM docs # JOIN langs ON lang = code) u) t GROUP BY 1
             SELECT d, count(DISTINCT bytes % 20) FROM docs #, @ WHERE fetched > d - interval '36 hours' AND fetched <= d GROUP BY 1
             SELECT d::date, count(DISTINCT lang) FILTER (WHERE fetched >= d), count(DISTINCT bytes % 20), sum(cost) FROM @ LEFT JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
             SELECT d, (SELECT count(DISTINCT bytes % 20) FROM docs # WHERE ok AND fetched::date BETWEEN d::date - 1 AND d::date) FROM @
@@ -205,7 +207,8 @@ class OwnGroupsTest extends OnCrawlTables {
 
     @Test
     void totalsAreReadWithTheDistinctCountsOfTheSameGroups() {
-        String sql = "SELECT (SELECT sum(bytes) FROM docs), count(DISTINCT host), count(*), (SELECT count(DISTINCT host) + max(bytes) FROM docs) FROM docs";
+        String sql =
+                "SELECT (SELECT sum(bytes) FROM docs), count(DISTINCT host), count(*), (SELECT count(DISTINCT host) + max(bytes) FROM docs) FROM docs";
 
         assertThat(tables.prepare(sql, "100%").plan(1L).reads()).hasSize(1);
         assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
@@ -218,12 +221,24 @@ class OwnGroupsTest extends OnCrawlTables {
                 ON %s GROUP BY 1 ORDER BY 1""";
         String spelledOut = sql.formatted("code IS NULL AND lang IS NULL OR lang = code");
 
-        assertThat(tables.prepare(spelledOut, "100%").joinedPlan(1).orElseThrow().sides())
+        assertThat(tables.prepare(spelledOut, "100%")
+                        .joinedPlan(1)
+                        .orElseThrow()
+                        .sides())
                 .singleElement()
                 .matches(side -> side.onShards().keyCount() == 1);
         assertThat(tables.run(spelledOut, "100%", 2))
                 .hasSize(2)
                 .isEqualTo(tables.unsplit(sql.formatted("coalesce(lang, '') = coalesce(code, '')")));
+    }
+
+    @Test
+    void branchesThatShareALabelAreCountedTogether() {
+        String sql = """
+                SELECT k, count(DISTINCT host) FROM (SELECT 'a' k, host FROM docs WHERE ok UNION ALL SELECT 'b', host FROM docs
+                UNION ALL SELECT 'a', host FROM docs WHERE lang = 'en') t GROUP BY 1 ORDER BY 1""";
+
+        assertThat(tables.run(sql, "100%", 2)).isEqualTo(tables.unsplit(sql));
     }
 
     @Test

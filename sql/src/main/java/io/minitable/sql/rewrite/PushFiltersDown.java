@@ -1,8 +1,8 @@
 package io.minitable.sql.rewrite;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Relation;
@@ -137,7 +137,10 @@ public final class PushFiltersDown {
 
     /** Power BI joins on {@code a = b OR a IS NULL AND b IS NULL}. That can be looked up as {@code a IS NOT DISTINCT FROM b}, or as {@code a = b} if one is never NULL. */
     private static Scalar asEquality(Scalar condition, Join join) {
-        if (condition instanceof Call or && or.name().equals("or") && or.arguments().size() == 2 && Trees.isMovable(or)) {
+        if (condition instanceof Call or
+                && or.name().equals("or")
+                && or.arguments().size() == 2
+                && Trees.isMovable(or)) {
             for (List<Scalar> cases : List.of(or.arguments(), or.arguments().reversed())) {
                 if (cases.getFirst() instanceof Call equal
                         && equal.name().equals("=")
@@ -146,8 +149,11 @@ public final class PushFiltersDown {
                                         .map(operand -> Scalars.call("is null", Conditions.unwidened(operand)))
                                         .collect(Collectors.toSet()))) {
                     boolean hasNoNulls = equal.arguments().stream()
-                            .anyMatch(operand -> join.inputs().stream().anyMatch(input -> Nulls.isNeverNull(operand, input)));
-                    return hasNoNulls ? equal : Scalars.call("not", new Call("is distinct from", equal.arguments(), SqlType.BOOLEAN));
+                            .anyMatch(operand ->
+                                    join.inputs().stream().anyMatch(input -> Nulls.isNeverNull(operand, input)));
+                    return hasNoNulls
+                            ? equal
+                            : Scalars.call("not", new Call("is distinct from", equal.arguments(), SqlType.BOOLEAN));
                 }
             }
         }
