@@ -58,6 +58,7 @@ final class SlideWindows {
         List<Scalar> keys = groups.keys().stream().map(Binding::value).toList();
         return SlidingWindow.of(join.onSteps(), join.inputs())
                 .filter(window -> !EarlyGroups.isMeasurement(window.step())
+                        && !keys.contains(window.step())
                         && groups.groupingSets().isEmpty()
                         && groups.scalars().stream().allMatch(Trees::isMovable)
                         && keys.stream()

@@ -242,6 +242,13 @@ class OwnGroupsTest extends OnCrawlTables {
     }
 
     @Test
+    void aGroupOfOneStepHasNoValuesOfTheWindowsOtherSteps() {
+        String sql = "SELECT d, fetched::date, count(DISTINCT host) FROM " + DAYS + " JOIN docs ON fetched::date BETWEEN d::date - 2 AND d::date GROUP BY 1, 2";
+
+        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 2))).isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    @Test
     void groupsAndTheirCoarserTotalsAreOneRead() {
         String sql = """
                 SELECT lang, ok, n, m, (SELECT max(bytes) FROM docs) FROM (SELECT lang, sum(bytes) m FROM docs GROUP BY 1) a
