@@ -243,9 +243,11 @@ class OwnGroupsTest extends OnCrawlTables {
 
     @Test
     void aGroupOfOneStepHasNoValuesOfTheWindowsOtherSteps() {
-        String sql = "SELECT d, fetched::date, count(DISTINCT host) FROM " + DAYS + " JOIN docs ON fetched::date BETWEEN d::date - 2 AND d::date GROUP BY 1, 2";
+        String sql = "SELECT d, fetched::date, count(DISTINCT host) FROM " + DAYS
+                + " JOIN docs ON fetched::date BETWEEN d::date - 2 AND d::date GROUP BY 1, 2";
 
-        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 2))).isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 2)))
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
     }
 
     @Test
