@@ -130,6 +130,7 @@ def main() -> None:
         parser.add_argument(name)
     parser.add_argument("--rows", type=int, default=5_000_000)
     parser.add_argument("--rate", default="20%")
+    parser.add_argument("--pace", help="gateway.history_bytes_per_second")
     options = parser.parse_args()
     start = [options.minitable, "cluster", "start", "--dir", options.cluster, "--base-port", options.port]
     subprocess.run([*start, "--set", "gateway.history_shortest_every=1s"], check=True, stdout=subprocess.DEVNULL)
@@ -143,6 +144,8 @@ def main() -> None:
         )
         list(threads.map(run.load, range(0, options.rows, ROWS_AN_INSERT)))
         sql.execute("CALL minitable.create_sample('pages', %s, wait => true)", [options.rate])
+        if options.pace:
+            sql.execute(f"ALTER SYSTEM SET gateway.history_bytes_per_second = '{options.pace}'".encode())
         beside = [threads.submit(run.write), threads.submit(run.analyse)]
         try:
             run.measure(sql)

@@ -48,7 +48,7 @@ public final class LiveSettings {
     public static final LiveSetting<Long> CATCH_UP_PACE = pace("tablet.forward_catch_up_bytes_per_second", "128MB");
     public static final LiveSetting<Long> BACKFILL_PACE = pace("tablet.forward_snapshot_bytes_per_second", "128MB");
     public static final LiveSetting<Long> BACKUP_PACE = pace("backup.bytes_per_second", "64MB");
-    public static final LiveSetting<Long> HISTORY_PACE = pace("gateway.history_bytes_per_second", "32MB");
+    public static final LiveSetting<Long> HISTORY_PACE = pace("gateway.history_bytes_per_second", "8MB");
 
     /** A piece is paid for while its call waits, so at a much lower pace the call would time out, and no copy end. */
     public static final LiveSetting<Long> COPY_PACE = add("sample.copy_bytes_per_second", SIZE, "384MB", "4MB", "1TB");

@@ -3,7 +3,6 @@ package io.minitable.gateway.history;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.MinitableClient;
 import io.minitable.control.ControlClient;
-import io.minitable.core.LiveSettings;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeListing;
@@ -14,7 +13,6 @@ import io.minitable.query.fetch.Snapshots;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Throttle;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.KeptTimes;
@@ -65,7 +63,7 @@ public final class HistorySchedule {
                 new Snapshots(environment, SNAPSHOT_LIFETIME),
                 new WatermarkReader(environment, cluster),
                 new TailFetcher(environment, cluster, client),
-                new Throttle(environment, LiveSettings.HISTORY_PACE),
+                new PacedWrites(environment),
                 Counter.builder("minitable.gateway.history.rows")
                         .description("Rows that this gateway has copied into histories")
                         .register(environment.meters()));

@@ -3,19 +3,16 @@ package io.minitable.gateway.history;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
+import io.minitable.client.Write;
 import io.minitable.control.ControlClient;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.ChangeHistory;
-import io.minitable.protocol.SweepRequest;
-import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TableHistory;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Snapshot;
 import io.minitable.query.fetch.Snapshots;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.Messages;
-import io.minitable.rpc.Throttle;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.KeptTimes;
@@ -23,16 +20,18 @@ import io.minitable.rpc.cluster.WatermarkReader;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 
 /** Keeps one time of a history, and then deletes the rows that no longer count. It blocks. */
 final class HistoryTurn {
+    private static final int ROWS_A_PAGE = 2_000;
     private static final Duration WATERMARK_PATIENCE = Duration.ofSeconds(5);
 
     private final Tools tools;
     private final Catalog.Table history;
     private final Cancellation cancellation = new Cancellation();
 
-    /** What a gateway's turns share. The pace is used on the loop. */
+    /** What a gateway's turns share. */
     record Tools(
             Environment environment,
             Cluster cluster,
@@ -41,7 +40,7 @@ final class HistoryTurn {
             Snapshots snapshots,
             WatermarkReader watermarks,
             TailFetcher tails,
-            Throttle pace,
+            PacedWrites writes,
             Counter copiedRows) {
         boolean hasReached(long tableId, long watermark, Duration patience, Cancellation cancellation) {
             return cancellation.await(watermarks
@@ -97,19 +96,18 @@ final class HistoryTurn {
                 .table(history.id())
                 .filter(now ->
                         tools.hasReached(now.id(), KeptTimes.of(now).changedAt(), WATERMARK_PATIENCE, cancellation))
-                .ifPresent(now -> KeptTimes.of(now).deadKeys().forEach(keys -> sweep(tools.client.table(now), keys)));
+                .ifPresent(now -> KeptTimes.of(now).deadKeys().forEach(keys -> erase(tools.client.table(now), keys)));
     }
 
-    private void sweep(Table table, KeyRange keys) {
-        SweepRequest.Builder request = SweepRequest.newBuilder().setKeys(Messages.of(keys));
-        request.getWriteBuilder().setClientId(tools.environment.entropy());
-        for (long sequence = 1; request.hasKeys(); sequence++) {
-            request.getWriteBuilder().setSequence(sequence).setFinishedBelow(sequence);
-            SweptPage page = cancellation.await(table.sweep(request.build()));
-            request.setPageRows(page.getPageRows()).clearKeys();
-            if (page.hasRest()) {
-                request.setKeys(page.getRest());
-            }
+    /** A tablet's own sweep would put a thousand deletes into each entry of its log. */
+    private void erase(Table table, KeyRange keys) {
+        for (Optional<KeyRange> rest = Optional.of(keys); rest.isPresent(); ) {
+            Table.Page page = cancellation.await(table.scanPage(rest.get(), ROWS_A_PAGE));
+            long _ = tools.writes.write(
+                    table,
+                    page.rows().stream().map(row -> Write.erase(row.key())).toList(),
+                    cancellation);
+            rest = page.rest();
         }
     }
 }

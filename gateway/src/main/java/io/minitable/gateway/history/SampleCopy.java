@@ -2,7 +2,6 @@ package io.minitable.gateway.history;
 
 import io.minitable.client.Table;
 import io.minitable.client.Write;
-import io.minitable.client.WriteResult;
 import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -15,7 +14,6 @@ import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Snapshot;
-import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.KeptTimes;
@@ -36,12 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SampleCopy {
     private static final int TABLETS_AT_ONCE = 4;
 
-    /** A page is one entry in the log of the history's tablet, which other tablets' entries may have to wait behind. */
-    private static final int ROWS_A_PAGE = 1_000;
-
-    /** Writing a row on three replicas and two shards takes about as long as moving so many more bytes. */
-    private static final int ROW_COST_BYTES = 512;
-
+    private static final int ROWS_A_PAGE = 2_000;
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration WRITE_PAUSE = Duration.ofSeconds(1);
     private static final int MAX_WRITE_ATTEMPTS = 10;
@@ -93,11 +86,6 @@ final class SampleCopy {
     private void copy(Snapshot.Piece piece) {
         for (Optional<KeyRange> rest = Optional.of(piece.keys()); rest.isPresent(); ) {
             ScanResponse page = read(piece, rest.get());
-            long costBytes = page.getSerializedSize() + (long) ROW_COST_BYTES * page.getRowsCount();
-            var _ = cancellation.await(tools.environment()
-                    .loop()
-                    .submit(() -> tools.pace().admit(costBytes))
-                    .thenApply(_ -> true));
             write(page);
             rest = page.hasResumeKey()
                     ? KeyRange.between(
@@ -126,7 +114,7 @@ final class SampleCopy {
     /** A key always gets the same cells, so a page may be written any number of times. */
     private void write(ScanResponse page) {
         for (int attempt = 1; ; attempt++) {
-            Table history = tools.client().table(history()).interruptedBy(cancellation::check);
+            Table history = tools.client().table(history());
             Key time = KeptTimes.prefixOf(asOf);
             List<Write> writes = page.getRowsList().stream()
                     .map(row -> new Write(
@@ -136,9 +124,7 @@ final class SampleCopy {
                             0))
                     .toList();
             try {
-                for (WriteResult result : cancellation.await(Futures.all(history.writeAll(writes)))) {
-                    writtenAt.accumulateAndGet(result.commitTimestamp(), Math::max);
-                }
+                writtenAt.accumulateAndGet(tools.writes().write(history, writes, cancellation), Math::max);
                 rows.addAndGet(writes.size());
                 tools.copiedRows().increment(writes.size());
                 return;
