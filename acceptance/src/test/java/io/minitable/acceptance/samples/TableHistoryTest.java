@@ -219,7 +219,7 @@ class TableHistoryTest {
         cluster.execute(
                 "ALTER TABLE loads ADD COLUMN ms int DEFAULT 7, DROP COLUMN gone CASCADE",
                 "ALTER TABLE loads ADD COLUMN initial text GENERATED ALWAYS AS (left(url, 1)) STORED",
-                "ALTER TABLE loads RENAME COLUMN ms TO millis",
+                "BEGIN; ALTER TABLE loads RENAME COLUMN ms TO m; ALTER TABLE loads RENAME COLUMN m TO millis; COMMIT",
                 "CALL minitable.drop_sample('loads', '50%')",
                 "CALL minitable.drop_sample('loads', '10%')");
         keepAnother("loads");

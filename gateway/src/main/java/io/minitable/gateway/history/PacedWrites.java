@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Writes to histories in an even trickle. A tablet server applies a log entry in one go, and the ticks of its other tablets wait meanwhile.
- * So it is the size of each entry, more than the rows a second, that raises the live samples' age. Any thread may use it.
+ * Writes to histories in an even trickle. A tablet server applies a log entry in one go, and the ticks of its other tablets wait meanwhile,
+ * which raises the live samples' age. Any thread may use it.
  */
 final class PacedWrites {
     private static final int ROWS_AT_ONCE = 100;

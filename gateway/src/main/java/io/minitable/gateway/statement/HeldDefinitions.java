@@ -148,18 +148,29 @@ public final class HeldDefinitions {
             if (named != null && step.change().hasRename()) {
                 String newName = step.change().getRename().getNewName();
                 tables.put(newName, named.toBuilder().setName(newName).build());
+                relinkHistory(tables, step.name(), newName);
             } else if (named != null && step.change().hasAlterTable()) {
                 tables.put(
                         step.name(),
                         named.toBuilder()
                                 .setSchema(step.change().getAlterTable().getAfter())
                                 .build());
+                // Its history follows at the commit, and would not fit the columns that later steps are tried on.
+                relinkHistory(tables, step.name(), "");
             }
             views = viewsAfter(position, views);
         }
         CatalogState.Builder after = before.state().toBuilder().clearTables().clearViews();
         return before.followedBy(
                 after.addAllTables(tables.values()).addAllViews(views.all()).build());
+    }
+
+    private static void relinkHistory(Map<String, TableDescriptor> tables, String source, String newSource) {
+        tables.replaceAll((_, table) -> table.getHistory().getSource().equals(source)
+                ? table.toBuilder()
+                        .setHistory(table.getHistory().toBuilder().setSource(newSource))
+                        .build()
+                : table);
     }
 
     private Views viewsAfter(int position, Views views) {
