@@ -29,7 +29,7 @@ These were compared by argument. Only the chosen ones were built.
 | A `BackupJob` of a new kind | Its record would lie apart from the catalog, and the step that shows a time has to be in the catalog. Its locations, chains and listings would each need an exception. |
 | **Any gateway, by compare-and-set on the table's record** | As with key checks. A dead gateway's copy starts over with a later `as_of`. Taking its pins over would save at most one copy's work, and needs a plan that has no place in the catalog. |
 
-The table's own `ttl` could not expire times: nothing but timing would put its deletes after the hiding. The same sweep is used, asked for by the gateway once the watermark has passed the command that hid the time.
+The table's own `ttl` could not expire times: nothing but timing would put its deletes after the hiding. The gateway erases the rows once the watermark has passed the command that hid the time.
 
 ## When a time expires
 
@@ -45,10 +45,32 @@ By age alone, one leap of the clock would erase every time, and so would the fir
 
 Limits are a coarser allowance than a tail: every group allows for a few rows at the table's largest value. Keeping each time's tail would need a second store for weighted rows.
 
+## Figures
+
+`bench/history` runs three tablet servers and two sample servers on one machine, beside a writer of about 1,000 rows a second and an analyst of the live sample. Each line is one run, and each time was compared with the live sample at its watermark.
+The first two had 32 cores, at 7e77b468. In the second the virtual cores waited 175 s for their host, in 1,700 s of work. The third had 10 cores. All copied at `32MB`.
+
+| table, and rows a time | first time; later ones | trend after a new time; again | join of two times | live age p50, p99: calm; copying; copying and expiring |
+| --- | --- | --- | --- | --- |
+| 100,000; 1,010 | 1.4; 0.3 to 1.4 s | 55 to 79 ms; 12 to 16 ms | 0.2, 0.03 s | 16, 29; 16, 36; 12, 26 ms |
+| 10 million; 998,224 | 22; 19 to 20 s | 45 to 76 ms; 11 to 27 ms | 5.1, 3.2 s | 13, 23; 20, 55; 40, 122 ms |
+| 2 million; 399,345, in batches of 100 | 11; 7.8 to 9.3 s | 52 to 64 ms; 8 to 11 ms | 2.0, 1.2 s | 15, 24; 19, 44; 19, 46 ms |
+
+A trend's very first run took 0.1 to 0.3 s. A later time waits up to 0.5 s for its gateway to look, and is otherwise bound by the pace: 50,000 rows a second.
+
+**At that pace a copy does raise the live samples' age,** by 20 to 30 ms at p99, and the writer's median doubles. We guessed that the size of log entries was the cause: pages had 1,000 rows, and the tablets' own sweep deletes up to 2,000 at once.
+The third line writes and erases 100 rows at a time, under one pace. It suggests that this helps expiry much and copies little, but the old code was not run at that size on those cores.
+So the default pace is now `8MB`, at which 40 million narrow rows take about an hour, and as long again to expire. That pace was not timed.
+
+## What went wrong
+
+- A `REPEATABLE READ` block rebuilt each table's binding, and dropped the mark that it is a history. It was then read as the source, unscaled, and nothing refused writes. Trying each kind of statement by hand found it, minutes after the tests had passed. Reads and writes now also check the catalog.
+- The history of a table without a key has its hidden column second in the key, which broke `pg_index` for every table.
+
 ## Evidence
 
 `TableHistoryTest` compares each time, row by row and figure by figure, with the live sample under `read_at`. It also has a kill of every node with emptied sample servers, both kinds of restore, and gateways killed in mid-copy.
-`KeptSampleTest` runs the controllers' rules, pins and shards under the simulator's faults, with a copier of its own, since the gateway's blocks. Twenty seeds passed.
+`KeptSampleTest` runs the controllers' rules, pins and shards under the simulator's faults, with a copier of its own, since the gateway's blocks. Twenty seeds passed. Two planted bugs each failed the first seed: no gaps in the range, and a time seen from its `as_of`.
 
 ## What stands in the way
 
