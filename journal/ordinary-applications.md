@@ -57,4 +57,6 @@ They could have lived in the session alone, which needs no controllers. In the c
 | `CREATE TEMP VIEW` | 32 to 42 ms | 40 to 58 ms |
 | `ANALYZE` | 1 to 6 ms | 1 to 10 ms |
 
+pgbench's built-in script updates one row of its branches in every transaction, and blocks take no locks before their commit. With four clients at scale 1, on a crowded machine, 65 of 100 transactions failed with `40001`, where PostgreSQL would have queued them. Two clients with `--max-tries` finished all 40 of theirs.
+
 The copy goes through one gateway into a table that starts with one tablet, and each row costs a read, by which a duplicate is found. It was not run above a million rows.

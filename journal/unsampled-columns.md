@@ -32,6 +32,14 @@ the controllers gained one method. Two things remain:
 A new shard usually takes over only once it covers the retention, so that `read_at` works across the switch. That would refuse a column of a tiny table for two minutes. So shards that are filled within 30 s of
 the change take over at once, and `read_at` cannot reach back across it, as after a rename. Later ones wait, since a read that failed hours after the statement would surprise.
 
+## How it was checked
+
+`UnsampledFaultsTest` fails if any one of three rules is taken out: the bound on `completeFrom`, the match of a read's cells with its replica's, and the choice of donors by their cells. One simulated seed in five toggles the column, and 16 of those passed.
+A row without its value names no write, so there the checker accepts any timestamp that a write of unknown outcome, or an excused loss, could explain.
+
+On real processes, 150 s of single and 400-row updates ran beside 33 changes of the option, 21 splits and merges, and three kills. 3,655 answers were all right, 38 audits found no mismatch, and the
+queries of the other columns never failed.
+
 ## Rows of 60 kB
 
 `bench/schema-costs`: 4,000 rows of text from 2,000 words, eight connections, a 100% sample, three tablet servers and two sample servers on an idle machine of 32 cores. Three runs of each commit in turn.
