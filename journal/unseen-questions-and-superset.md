@@ -72,7 +72,26 @@ So **5% is out of reach** on these corpora. The last two lines alone are 9 to 17
 | a sum against its `lag` | Halves may not serve stored amounts. | The rule for moving averages now serves `lag` and `lead`, also under `auto` and in `minitable_low`. A growth near zero is still too rough by its own size. |
 | an amount by an array's elements, or of rows that an estimate picks | Halves see the repeats and the formula sees the outliers, but neither sees both. | Open: about one panel in 40. The wider of the two margins should do. |
 
-Halves also stood in for such an amount's tail while its scan was awaited, which the manual rules out. They no longer do.
+These mends have tests and new cases in the gate, but the corpora were not asked again. By reading, halves could also stand in for such an amount's tail while its scan was awaited, which the manual rules out. They no longer can.
 
 **Nothing was deleted.** The three rules that halves were meant to replace are all in 0.5.0's manual, and give bounds to `auto` and `minitable_low`, which halves do not serve. Of the module's growth from 16,936 to 18,855 lines, about 1,350 are the package `statistics`, which the older count left out.
 A search found no unused method in it.
+
+## What a dashboard costs under `best`
+
+`seventh-corpus` ran on a million rows and six cores, with 40 analysts, on a draft of 65f59a5d. Its second minute had a dashboard p99 of 1.5 s, and the first 2.9 s. With 100 analysts, cold servers and moving tablets it collapsed: 47 s, and 40 misses.
+Each ran once, with unchecked answers. The gateways were the limit, and planning was the largest part of their profile: at least a fifth, with most stacks cut short.
+
+An analyst comes once a minute with filters of their own, so many panels are new. In one process, planning 75 panels took about 3 times as long under `best` as at a fixed rate, **for each rate that is tried**: the query is rewritten to learn its questions, and again with the findings.
+A sum also has the shards compute nine aggregates more, so one panel had 42 where it had 7.
+
+| change | gain, by itself |
+| --- | --- |
+| A walk of a tree no longer copies casts and aggregates, and with them every call above | Planning those panels allocates 332 MB, where it took 587. Its time did not change, on cores too crowded to tell. |
+| A new panel starts at the least rate that its family's last four new members needed | One plan in place of one for each rate, by a test's count. Not timed. |
+
+The unseen `grocery-sales` first ran under `best` with 20 million rows on overloaded cores, on a draft of 21f5daf2, so only its counts mean anything. Of 682 panels 88% were refused and 23 timed out. Two thirds of the refusals
+awaited the scan for outliers, which had not ended after four minutes. Whether that was for want of CPU, or because tablets moved and merged, was not traced.
+
+**Not built:** skipping a rate because the last one's error was large. Small samples mostly give an infinite error, which predicts nothing, and a wrong skip costs ten times the scan to save one plan.
+A repeated sum's cost against a fixed rate, 2.3 times, was not measured again.
