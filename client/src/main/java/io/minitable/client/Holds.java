@@ -23,7 +23,7 @@ final class Holds {
     private boolean isSound = true;
     private long highest;
 
-    /** The most by which a tablet's time was ahead of this machine's when its answer came. */
+    /** The most by which the cluster's time, as a tablet showed it, was ahead of this machine's when the answer came. */
     private long offsetMicros = Long.MIN_VALUE;
 
     Holds(Loop loop) {
@@ -46,7 +46,7 @@ final class Holds {
     }
 
     void noteTime(CommitState state) {
-        offsetMicros = Math.max(offsetMicros, state.getTime() - elapsedNanos() / 1_000);
+        offsetMicros = Math.max(offsetMicros, state.getTime() - state.getAheadMicros() - elapsedNanos() / 1_000);
     }
 
     /** Throws unless just the keys that were staged are held. */

@@ -27,11 +27,15 @@ import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.CommitStep.StepCase;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Method;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -39,8 +43,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -103,6 +109,37 @@ class CoordinatorTest {
         assertThat(scene.cluster.operator().agent().clock().upperBoundMicros()).isGreaterThanOrEqualTo(timestamp);
         assertThat(world.await(app.plain.put(List.of(1L, 2L))).commitTimestamp())
                 .isGreaterThan(timestamp);
+    }
+
+    /** A restart or an election begins at a stored floor, which lies ahead of the clock. */
+    @Test
+    @SuppressWarnings("unchecked")
+    void norDoesItComeEarlyWhileTheTabletsTimeIsAheadOfTheClock() {
+        var _ = world.await(app.commit(SAMPLED, 1, SPREAD));
+        ClusterClock clock = scene.cluster.operator().agent().clock();
+        Map<String, VirtualNetwork.Packet> beats = new TreeMap<>();
+        scene.network.observe(packet -> {
+            if (packet.message() instanceof GroupBatch
+                    && scene.cluster.node(packet.to()).role() == NodeRole.TABLET) {
+                beats.put(packet.to(), packet);
+            }
+        });
+        world.runFor(Duration.ofMillis(200));
+        long floor = clock.upperBoundMicros() + 90_000;
+        for (VirtualNetwork.Packet packet : List.copyOf(beats.values())) {
+            GroupBatch.Builder batch = ((GroupBatch) packet.message()).toBuilder();
+            batch.getBeatBuilder().setFloor(floor);
+            scene.cluster
+                    .node(packet.from())
+                    .process()
+                    .rpc()
+                    .send(packet.to(), (Method<GroupBatch, Empty>) packet.method(), batch.build());
+        }
+        world.runFor(Duration.ofMillis(2));
+
+        long timestamp = world.await(app.commit(SAMPLED, 2, SPREAD));
+
+        assertThat(timestamp).isGreaterThan(floor).isLessThanOrEqualTo(clock.upperBoundMicros());
     }
 
     @Test

@@ -34,6 +34,9 @@ class PlantedCommitBugTest {
         ANSWERING_BEFORE_THE_TIMESTAMP(
                 new Patch("client.Holds", "nanos > 0 ?", "false ?"),
                 Scenario.of(COORDINATOR, "theAnswerComesAtTheCommitsTimeAndOtherWritesDoNotWaitForIt")),
+        TAKING_A_TABLETS_TIME_FOR_THE_CLOCKS(
+                new Patch("client.Holds", "- state.getAheadMicros()", ""),
+                Scenario.of(COORDINATOR, "norDoesItComeEarlyWhileTheTabletsTimeIsAheadOfTheClock")),
         ABORTING_WITHOUT_THE_HOME_AFTER_ASKING_IT(
                 new Patch("client.StagedParts", "failure != null || decision != null", "failure != null"),
                 Scenario.of(COORDINATOR, "anAbortAfterTheDecisionHasLeftChangesNothing", 60L)),

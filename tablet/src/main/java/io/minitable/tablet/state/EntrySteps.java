@@ -75,8 +75,9 @@ final class EntrySteps {
             case ALL_TOLD -> outcomes.noteAllTold(step.getCommit());
             case RENEW, STEP_NOT_SET -> throw new IllegalStateException("the log holds a step that does nothing");
         }
-        CommitState.Builder state =
-                parts.state(step.getCommit(), tablet.record().getKeys(), time);
+        CommitState.Builder state = parts.state(
+                        step.getCommit(), tablet.record().getKeys(), time)
+                .setAheadMicros(Overrun.smallLead(entry, time));
         return new WriteResult.Staged(
                 List.of(), List.of(), (outcome == null ? state : state.setOutcome(outcome)).build());
     }

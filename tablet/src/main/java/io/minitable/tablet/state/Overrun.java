@@ -57,6 +57,18 @@ public final class Overrun {
                 : next.toBuilder().clearLeads().addAllLeads(leads).build();
     }
 
+    /**
+     * How far a tablet's time is ahead of the clock in an entry, as it is just after a restart or an election, which begin at a stored floor.
+     * It is 0 for a lead that the clock's error explains, and for one that the clock will leap over.
+     */
+    static long smallLead(TabletCommand entry, long time) {
+        long lead = time - entry.getProposedTimestamp() - entry.getClockBeyondMicros();
+        long sureLead = lead - entry.getClockErrorMicros();
+        return entry.getProposedTimestamp() != 0 && sureLead > COUNTING_MICROS && sureLead <= SMALL_LEAD_MICROS
+                ? lead
+                : 0;
+    }
+
     private static ClockEra newEra(TabletCommand entry, long afterTimestamp) {
         return ClockEra.newBuilder()
                 .setId(entry.getClockEra())

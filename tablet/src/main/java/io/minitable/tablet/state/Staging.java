@@ -208,6 +208,7 @@ final class Staging {
     }
 
     private CommitState.Builder state(CommitId commit) {
-        return parts.state(commit, Messages.of(range), writes.last());
+        return parts.state(commit, Messages.of(range), writes.last())
+                .setAheadMicros(Overrun.smallLead(entry, writes.last()));
     }
 }
