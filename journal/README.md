@@ -183,6 +183,7 @@ specification that it was built to. None of them is in this repository.
 - [The first minute, and answers that were sent old](the-first-minute.md)
 - [The slowest panels](the-slowest-panels.md)
 - [Windows, lookups and calendars as joins](a-samples-own-groups.md)
+- [Rolling distinct counts](rolling-distinct-counts.md)
 - [Sides without objects](sides-without-objects.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [Leaving release 0.4 behind](leaving-the-fourth-release.md)

@@ -75,7 +75,7 @@ The floor is an estimate: 15 ms for each scan that the plan needs, and 10 ns for
 | kind | why |
 | --- | --- |
 | a repeat that compares rows with their group's mean | Every mean moves, so the whole sample and its halves are scanned again. Only the rows between the old and the new mean need be. |
-| a new rolling distinct count | Each row is counted once for each of its windows, at over 100 ns a time. |
+| a new rolling distinct count | Each row was counted once for each of its windows, at over 100 ns a time. Those of a fixed length [now slide](rolling-distinct-counts.md). |
 | a distinct count beside a top few | Not profiled at this size. If the halves disagree on the top, each has a count of its own. |
 | "other" by a rank over all the groups of a nearly unique key | Every group is fetched. The rest could be the total less the leaders. |
 | joins of two tables' samples | Their shards are cut differently and lie on other servers, so rows are fetched. They need an exchange. |

@@ -125,6 +125,45 @@ The script had also taken a server's idle CPU from three seconds in which it sti
 
 A warm server of 5 million rows allocated 99 MB a second before these changes: dense runs 14%, bitmaps of rows about 15%, the boxed rows of a join's side 10%, and batches for one string 5%. With the other changes of those hours (c578c8e0) it allocated 76, in 15 s of other analysts. The bitmaps are left. Each pass over a block makes one of 8 kB, and sinks may keep it.
 
+## The grocery chain
+
+The replay ran `bench/grocery-sales` on one shard of 10 million rows, with one thread. Three things in its profile were mended together:
+
+- Counting a value in a dense run took three calls. It is one loop now, and pairs that come out of runs are no longer hashed again.
+- A join's short range of keys has a table of its row numbers, and a side's narrow codes are copied without being widened.
+- A column that two aggregates use is copied and checked once.
+
+a5791afc and the same with these changes took turns, three processes each, on crowded cores. A figure is the range of the processes' best of three scans, in CPU nanoseconds for each row of the window. Limits are estimates, at 70 ns a kilobyte read and half a nanosecond a step.
+
+| kind | panel | before | after | limit | what is left |
+| --- | --- | --: | --: | --: | --- |
+| three sums by a dimension of 50,000 rows | `margin_tree` | 26 to 31 | 18 to 23 | 5 | flat |
+| two joins, by month | `region_by_department` | 29 to 33 | 22 to 24 | 6 | flat |
+| a distinct count by a dimension | `department_reach` | 56 to 61 | 35 to 43 | 8 | misses of the cache in 6 MB of counts |
+| one distinct count, of a quarter of the rows | `card_kpis` | 9 to 13 | 8 to 9 | 2 | not profiled |
+| a distinct count by week | `active_members` | 23 to 29 | **24 to 31** | 6 | not profiled |
+| sums and squares of 50,000 groups | `pareto_of_articles` | 15 | 14 to 20 | 4 | not profiled |
+| the first round of a median by a `CASE`, of a quarter of the rows | `tenure_tiers` | 12 to 14 | 12 to 13 | 3 | copying and checking 23%, widening 10%; and a second round follows |
+| a top list of 800,000 groups, with a maximum | `top_members` | 59, in one run of an earlier commit | not run | 12 | runners-up 27%, the collector 15% |
+
+**Every kind is four to five times its limit.** Joins gained about a quarter, and the others little or nothing.
+
+**Against the peers.** The table was too slow to export: `COPY` sent nothing for four minutes on crowded cores, while the gateway spooled its rows. So DuckDB and ClickHouse got 20 million rows from the same `generate.sql` with another hash.
+Their answers could only be compared by the number of rows, within a tenth. The rest is `bench/panel-costs.py`, once for each version, on a restarted cluster that had been warmed on its smaller samples. All of it ran on crowded cores.
+
+| ask | panels | a5791afc | with these changes and [the planner's](unseen-panels.md#what-was-mended) | over 1.5: before; after |
+| --- | --: | --: | --: | --- |
+| first | 34 | 0.98 | **0.94** | 14; 12 |
+| with other filters | 37 | 0.63 | 0.56 | 12; 12 |
+
+**The target of half is missed, and the change is within the noise.** The first row leaves out `what_the_best_members_buy`, which ran out of 15 s before, and is now at 4.7. In the second, a third of the panels have no filter to change, and some reuse their result.
+
+| over 1.5 at the first ask | why |
+| --- | --- |
+| six panels of short windows, which DuckDB answers in 8 to 38 ms: 2.2 to 10 | 17 to 60 ms on the shards and 17 to 40 on the gateway, where a warm replay has 2 to 10 for all but one. That fixed cost is still not traced. |
+| `latest_overrides` 7.2, `top_brands_over_time` 2.6, `price_boxes` 2.3, `top_three_in_category` 2.1, `best_sellers` 1.9 | The gateway reads the 50,000 products again for each new side. |
+| `top_members` 4.5 | Four threads each build most of 800,000 groups. |
+
 ## Not done
 
 - Sums of floats and extremes have loops of their own. Exact sums of quotients are still computed anew under each filter.

@@ -140,3 +140,42 @@ In a warm-up, `share_of_store` failed at 0.01% with a division by zero. Its divi
 | `above_category_mean` | Rows against their group's mean | 91; 224 |
 
 With heaps of 2.5 GB, on crowded cores, the first of these got no answer in 60 s.
+
+**Answers.** PostgreSQL gave 64 answers of the 1% sample again, one for each panel and stage, at their watermarks. None was wrong. The other 16 have an estimate of distinct values, which no exact query gives.
+
+### What was mended
+
+32 more queries were then written with sight of the planner, to look for cliffs. On crowded cores and heaps of 2.5 GB, 12 of them ran out of 5 s. The rules below came from both sets, so the folder is no longer unseen.
+
+a5791afc ran against the same with all these changes, on the 20 million rows without churn. The cores were crowded eight times over, so figures are CPU milliseconds of a new panel, the lower of one or two asks. They vary by half between runs.
+"Over" means that it was stopped after 10 s, having used so much. Each row shows mostly its own rule, but none was measured alone.
+
+| rule | panel | shards: before; after | gateway: before; after |
+| --- | --- | --- | --- |
+| [Windows slide over each step's values](rolling-distinct-counts.md) | 28-day actives by day | 7,352; 312 | 550; 122 |
+| Rounds find a top list's leaders in every half of the sample, and an `IN` in a `FILTER` reads its list once | `what_the_best_members_buy` | over 8,828; 4,667 | over 607; 323 |
+| | the top 100 members' share | 7,020; 3,893 | 268; 215 |
+| `a = b OR a IS NULL AND b IS NULL` is an equality | Power BI's join to 50,000 products | over 1,232; 186 | over 4,197; 65 |
+| `LEFT JOIN unnest(…) ON true` unnests an array of one NULL in place of none | Looker's count by element | over 5,388; 736 | over 347; 65 |
+| Labelled branches of a union are counted apart | distinct members of two channels | over 4,396; 244 | over 1,096; 96 |
+| A grand total is read from the rows, so that the list has rounds | the top ten members, with their shares | 826; 776 | 243; 71 |
+| Coarser groups come from the finer read | `share_of_store` | 176; 157 | 34; 49 |
+| | `dear_lines`, with three grouping sets | 408; 547 | 46; 101 |
+| A left join whose padded rows are all dropped is an inner one | `baskets` | 231; 444 | 57; 113 |
+
+**The last two rules show no gain here.** In the [comparison with the peers](new-panels.md#the-grocery-chain), `share_of_store` went from 184 to 105, `dear_lines` from 498 to 485 and `baskets` from 273 to 212. Asked 13 more times, `baskets` came down from 561 to 213 as its code was compiled.
+Both rules are kept for the scans and the copied columns that they spare, which `EXPLAIN` shows. A grand total costs a second scan where the groups are few, which was not measured.
+
+**The dashboards were not run again,** since no cores of their own were free. So it is not known whether the targets are now met, and a new `what_the_best_members_buy` alone makes that unlikely.
+
+A mistake: the first sharing of reads also took a list of rows for a finer grouping, and gave wrong averages. `BroadcastJoinsTest` caught it before it landed.
+
+### What is left
+
+| kind | why |
+| --- | --- |
+| a top list of 800,000 groups under a check of halves: 4 s of the shards' CPU | The rounds spare the gateway, but a shard still builds a group for each key and hash part, at about 500 ns a row. Its repeats cost 130 to 150 ms. Shards could find the leaders of the whole first, and split only those that could lead a half. |
+| a dimension without a sample, under a new filter: 150 to 600 ms on the gateway | Each new side reads all 50,000 rows from the source again, as objects. One kept copy of the table could serve them all. |
+| groups of 700,000 to 800,000 groups, a pivot of articles by week, "other" by a rank | They took about 5 s or more on the crowded cores, and were not profiled. |
+| rows against their group's mean | As [before](a-samples-own-groups.md#what-is-left), every refresh scans the whole and its halves. |
+| a distinct count above a join to ranges; `EXISTS` over a row's own `unnest`; tiles that sum another column; joins of two samples | Rows are fetched. |
