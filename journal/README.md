@@ -16,6 +16,7 @@ specification that it was built to. None of them is in this repository.
 - [Reading the source at one timestamp](source-snapshots.md)
 - [Where an answer's age comes from](tick-interval.md)
 - [Comparing source and sample without stopping writes](audit.md)
+- [A young watermark: offers, and their confirmation](offered-watermarks.md)
 - [Watermarks across tables](watermarks-across-tables.md)
 - [Noticing that the source has gone back in time](lineages.md)
 - [Merging tablets and shards](merges.md)
