@@ -87,6 +87,9 @@ bench/twenty-shards.py small --rows 300000 --shards 6 --servers 6 --distinct-cou
 **The clients' p99 did not move.** It is set by a handful of about 500 answers, on servers that were still compiling, and those spend most of their time after the watermark.
 Their median overstates the gain: the workload's ages include about one fastest query, and that got quicker too. The gateway's 11 ms is the true figure. Six sample servers already had the quickest tick.
 
+On twenty machines that lost much CPU to their hosts, from d74b7a4f to 4d8a2dd0, a typical panel's wait before its first round fell from 50 ms to 10, and its watermark's age from 139 to 91. The clients' age went from 199 ms to 158, and at p99 from 573 to 383.
+That is one run each, and the later commit has other work too. **So the watermark there is still six times its limit.** Which step held it was not traced. The slowest machine's stalls are the suspect.
+
 The younger watermark also [exposed a bug](bugs/commit-answered-by-a-floor.md) of commits.
 
 ## Wrong guesses
