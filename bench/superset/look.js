@@ -24,7 +24,7 @@ async function main() {
     step = name;
     await act();
     await page.waitForTimeout(2000);
-    await page.waitForFunction(() => !document.querySelector("img.loading"));
+    await page.waitForFunction("!document.querySelector('img.loading')");
     await page.waitForTimeout(2000);
     await page.screenshot({ path: `${folder}/${name}.png` });
   }
