@@ -27,3 +27,25 @@ Each server took 2,000 scattered mutations and 200 point reads a second, with TL
 - A cold gateway on four cores failed 48 to 78 of its first logins.
 
 It took 50 core-hours.
+
+## The second answer: the age is near its target, and the writes are not
+
+The same 72 servers, on other and calmer machines, ran a017dcf4 with the mend of the livelock and the balancer's batches. Its history was not checked.
+
+| ms | age p50; p99; worst | write p50; p99; worst | ticks over 50; 100; 170 ms |
+| --- | --- | --- | --- |
+| nothing fails | 85; 177; 240 | 26; 260; 5,374 | 0.81; 0.095; 0.010% |
+| a machine with six servers is killed | worst 577 | | |
+| a zone is cut off for 20 s, and returns | worst 432, and 663 | | |
+
+- The first try at the zone came 25 s after the killed machine, before its replicas were rebuilt. That is two faults for some tablets, and the watermark rightly stood still.
+- **The clients' machines were at the network's limit.** Each sent 121,000 packets a second for 36,000 mutations. In the second try two of the four dropped 7,000 and 16,000 packets in 25 s on their way into the tunnel, and the write p50 was 121 ms.
+  So this network allows about 30,000 scattered mutations a second from one machine.
+- 0.12% of the published watermarks were over 170 ms old. Fourteen times the servers would make that 1.7%, and with half a tick and a panel the age p99 would be about 250 ms.
+
+It took 25 core-hours.
+
+## The third question
+
+That predicts the age's target, narrowly, and a write p99 that depends on the clients' machines. It leaves out the controllers' fan-in, clients with a thousand peers, and stalls that many servers share.
+So: what are the ages and the writes on 1,008 servers, through a lost machine and a lost zone? That takes 256 machines, with 65 for the clients so that each sends 31,000 mutations a second.

@@ -157,5 +157,5 @@ It took 120 core-hours.
 
 ## The third run's question
 
-Panels now begin at an [offered watermark](watermark-offers.md), ticks are quicker, and the collector keeps to a small heap. On one machine none of that meets uneven hosts or twenty real shards.
+Panels now begin at an [offered watermark](offered-watermarks.md), ticks are quicker, and the collector keeps to a small heap. On one machine none of that meets uneven hosts or twenty real shards.
 What do they gain at full size, with the old and the new code on the same 28 machines, and what is left when a server dies while a rate is added?
