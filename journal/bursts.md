@@ -34,3 +34,14 @@ The code before all three fails the test on the acknowledged rows too. Its count
 
 `bench/failures --faults OVERLOAD` sets the capacity by syncs of 150 ms. A follower has two appends of 512 kB in flight, and each takes one sync or two, as it happens to meet the sync under way.
 So with a full queue and nothing wrong the rate wanders between about 100 and 200 a second. One run of d74b7a4f had windows from 122 to 171, and took its capacity from one of 125: that is 98%, where the same code gave 73% with a capacity of 154.
+
+## On real processes
+
+One checked run each, on three cores of their own, with 20 other mutations a second and without the optimizing compiler:
+
+| puts a second | capacity, from one window | windows under a backlog | the least |
+| --- | --- | --- | --- |
+| d74b7a4f | 125 | 122 to 171 | 98% |
+| 6e571664 | 247 | 217 to 261 | 88% |
+
+So the tablet takes about 1.6 times as much, and more evenly, probably because smaller entries fill the appends better. **The target of 90% is still missed,** since the one window that gave the capacity was among the best.

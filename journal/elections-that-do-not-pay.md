@@ -72,6 +72,43 @@ That holds where all become slow within 30 ms: twelve seeds had no election. If 
 It cannot hold there. Until the second server is slow, the run is the same as one in which only the first is, and that one must be deposed within about 150 ms. The watch for silence, which 0.5 had, elects in those runs too.
 So the `@KnownBug` stays. Its servers now begin 133 ms apart, since with random onsets it passed on some seeds by luck.
 
+## On real processes
+
+Three clusters ran side by side on a 32-core AMD EPYC virtual machine, old (8a8bca51) and new (6e571664) in turn, three times. All 15 histories passed the checker. Cells are the probe's worst age in ms, in the order of the runs.
+
+**The comparison favours the old code.** It has no late faults, so the third cluster ran only beside the new. The machine then waited 54 to 88 s for its host's cores in a run, against 2 to 11.
+
+| six servers, 13 cores, 12,000 mutations a second | old | new | slowest write: old | new |
+| --- | --- | --- | --- | --- |
+| no fault | 89, 69, 55 | 64, 52, 76 | 57, 56, 39 | 45, 44, 56 |
+| one is killed | 311, 213, 782 | 233, 243, 303 | 303, 235, 925 | 335, 268, 372 |
+| one is paused | 186, 294, 216 | **264, 372, 264** | 215, 329, 226 | **307, 421, 352** |
+| one runs 50 ms in 250 | 286, 348, 397 | 372, 432, 170 | 397, 436, 475 | 407, 606, 411 |
+| a zone is lost for 12 s | 146, 147, 154 | 274, 117, 209 | 696, 610, 1,122 | **1,327, 1,081, 1,245** |
+| it returns | 299, 333, 238 | 387, 305, 432 | 297, 348, 218 | 428, 335, 417 |
+| **three servers, 8 cores, 6,000 a second** | | | | |
+| the tablet servers restart in turn | 1,269, 1,589, 261 | 1,003, 622, 921 | 3,260, 2,801, 448 | 1,392, 1,204, 1,728 |
+| the controllers do | 348, 602, 1,237 | 1,228, 856, 1,089 | 471, 843, 1,278 | 1,548, 999, 839 |
+| the sample servers do | 158, 217, 240 | 249, 317, 294 | | |
+
+A pause, and the writes when a zone is lost, are worse than before. Neither is traced, and neither is why a kill still takes 230 ms though its port refuses at once. Panels were missed only when their gateway restarted, but for two just after that in one new run.
+
+| new: six servers, 8 cores, 2,000 a second, without the optimizing compiler | worst age | slowest write |
+| --- | --- | --- |
+| no fault | 101, 352, 96 | 101, 520, 117 |
+| one shares a core with 16 busy loops | 226, 286, 186 | 262, 307, 205 |
+| one runs 3 ms in 43 | 181, 134, 233 | 266, 177, 321 |
+| one syncs in 90 ms | 217, 154, 184 | 222, 205, 204 |
+| one loses 10% of its packets | 204, 207, 329 | 364, 220, 499 |
+| all are starved | 745, 729, 753 | 913, 950, 888 |
+
+When all were starved there were 21, 0 and 4 elections. They may include the last phase's leaders going back, and the age does not follow them.
+[The earlier figures](late-servers.md#measured) are of twelve servers on 13 cores. Such a cluster on 10 crowded cores gave 172 to 811 ms for one starved or stuttering server just before the last two rules, and d74b7a4f gave 377 and 487.
+
+## Seeds
+
+None failed of 520 on b7139e26, from 6,200,000, or of 300 on 6e571664, from 6,300,000. Half of them read sockets in turns. That is far short of 10,000.
+
 ## What stands in the way
 
 **A death among servers that are sometimes starved.** With latencies of up to 6 ms, and each server starved for 3% of the time, 24 seeds gave a median of 264 ms, and 513, 643 and 971 at worst (b7139e26).

@@ -33,6 +33,8 @@ Gateways choose the same relays by hashing addresses, without talking to each ot
 
 A relay gets 500 calls a second and makes 1,250. Each column has other relays.
 
+With groups cut to one or two servers, `OutlierBoundsTest` passed through relays on real processes. No cluster of 32 or more has used them yet.
+
 Replies whose ranges have changed are now pieced together by one sort, where it took 50 ms of range sets. That was not timed again.
 
 ## What stands in the way
