@@ -1,6 +1,18 @@
 # What the turns had slowed, and what is left of a mutation's CPU
 
-[Reading sockets in turns](reading-in-turns.md) had left three regressions untraced, and a mutation at 164 to 199 µs where the target is 100. **The target is still missed.** This round took about a tenth off, and spent most of that on making point reads quick again.
+[Reading sockets in turns](reading-in-turns.md) had left three regressions untraced, and a mutation at 164 to 199 µs where the target is 100. **The target is still missed.** This round took nearly a tenth off, and spent a little more than that on making point reads quick again.
+
+All of it together, old (d74b7a4f) and new (a3f77525) ran side by side three times, on eight cores each, while another benchmark had the machine's other sixteen. Steady figures are the median of a run's three windows. All passed their checks.
+
+| three servers | old | new |
+| --- | --- | --- |
+| µs a mutation | 188, 176, 189 | 196, 188, 191 |
+| point read p50; p99, ms | 9.0 to 9.3; 19 to 22 | 1.7 to 1.9; 13 to 18 |
+| write p50; p99, ms | 10.6 to 11.1; 24 to 27 | 10.6 to 10.9; 24 to 28 |
+| 32 waiting clients: writes a second; µs each | 7,041, 8,949, 7,551; 318 to 373 | 7,344, 9,260, 7,882; 294 to 357 |
+| batches of 100: thousands of mutations a second; µs each | 68, 86, 82; 36 to 45 | 69, 95, 86; 32 to 42 |
+
+Six servers were not run again, and neither was PostgreSQL beside these.
 
 ## The method
 
@@ -33,6 +45,7 @@ Only a caller's first 32 peers now get a second socket, and that run is back at 
 
 **A write whose row had to be loaded** did wait for a second turn, as we had guessed. The loader paced itself too, by 2 ms. A turn now starts the reads at once, and proposes each write when its row is there, in time for the turn's sync.
 On virtual time the mean of such writes fell from 9.7 to 8.3 ms, where no socket waits and only some miss a turn. The first form hurried every such write, which on a prompt socket and a large store would have given each a sync of its own.
+In one run each of `bench/catch-up`, on sixteen cores, the median write went from 19.8 to 12.5 ms, and p99 from 610 to 367. The 4.5 ms from before the turns is not back: what is left is about the 11 ms that any write takes which waits for a long turn.
 
 **Batches of 100** were not slower in these runs: the turns' 51 to 65 thousand lie around the old code's 57 to 58. A profile shows that they take no long turns. We found no cause, and one build differs by as much from run to run.
 
@@ -72,7 +85,7 @@ This is one server at b8e92750, at 198 to 206 µs on four cores for three server
 | sorting and inserting into RocksDB, counting sizes, the collector | 9% | 19 | |
 
 No method has more than 2% but the kernel's wake-ups and switches, which have 11%. The first two rows alone are 83 µs, and no turn can share them, since each client sends a server one request in five turns.
-With applying at its floor and all else halved, a mutation would still take 130. **So 100 is below what this protocol can do on these machines with 126 clients.** Batches, whose packets are shared, take 41 to 55 µs.
+With applying at its floor and all else halved, a mutation would still take 130. **So 100 is below what this protocol can do on these machines with 126 clients.** Batches, whose packets are shared, take 32 to 55 µs.
 
 **Why the prototype had 123 to 139.** Its baseline took 195 to 214 µs where the same design takes 225 to 251 here, so 35 µs of the difference are the benchmark's and not the code's. Its 126 clients were sockets of one thread that polled, and ours are threads that each answer has to wake.
 Adding 35 gives 158 to 174, which overlaps our 164 to 199. Its own record also shows that lazy followers gave it little, and that followers which applied nothing at all left 102. We did not run its load against our code.
@@ -82,3 +95,27 @@ PostgreSQL has one request and one record for them all. Closing that gap needs o
 
 **A client** of 1,008 servers took 72 to 80 µs on four cores, with 9 for making rows: the kernel's sends and receives 25%, TLS and Netty 20%, wake-ups and sleeps of its five threads 13%, and its own queues and futures 22%. When packets are scarce and so shared, it takes 62.
 Nothing was gained there but the packets.
+
+## Commits
+
+The rows that had [missed their targets](cost-of-atomic-commits.md) ran once more, at a3f77525, on sixteen cores while the clusters above had the others. All answers were checked. The old code did not run.
+
+| | measured | target |
+| --- | --- | --- |
+| age p99 beside 100 commits a second, and calm: the sample's rows | 32 or 36, and 25 ms | 10 more: missed by 1 ms with sampled rows |
+| a sum with bounds | 104 or 88, and 43 ms | missed |
+| age p99 beside a commit of a million rows | 80 to 141 ms | 250: met |
+| a small commit without a sampled row, p50 and p99; with one | 19 and 34; 50 and 57 ms | 20; 70: the first only at the median |
+| batches of 1,000, in the order that they ran, against PostgreSQL | 0.11, 0.14 and 0.21 | 0.15: only the last |
+| `COPY`, twice | 0.44 and 0.49 | 0.5: missed |
+| 120 `COPY`s of 8,333 rows at once, on warm servers | all passed, in 14 s | |
+
+PostgreSQL's batches, at 25,000 rows a second, and `by_key`'s, at 10,000 to 13,000, were both at half of their earlier rates. A million rows' drain still held an exact read for 6 to 7 s, so the cursor did not shorten that here.
+
+**The two worst misses are mostly cold code.** These benchmarks warm up for 2 s.
+
+- On five cores of their own (c7dd72d7), four rounds of small unsampled commits took 23, 15, 11 and 8 ms at the median, and 46, 33, 23 and 16 at p99. Only the last had a thousand commits behind it.
+- In a minute of batches on crowded cores, the tablet servers' CPU fell from 1,770 µs a row to about 240, and was then the same for counters as for whole rows. So a counter is not dearer: it had run earlier.
+
+A profile of those warm batches is flat: applying 18%, reading rows 14% on the loader's threads and 5% on the loop, inserts 7%, the log 7%. A batch is 100 parts of ten rows, each with an entry to stage, one to tell and often one to drain, on three replicas.
+One client waits for the lead of each batch and not for that CPU, so its ceiling is still the 11,000 to 13,000 rows a second that were calculated earlier.

@@ -37,7 +37,7 @@ So a split takes a step for each leaf. That change lies between the two columns,
 
 **Then the drain.** Point reads of staged rows were 58% of a server's CPU in the second run. A drain's keys are in order, and in a large part they lie side by side, so a cursor now reads them (21ee20b0). It goes back to point reads when four steps do not find the next key.
 The cursor reads below the write buffers, which it must not force out, so all keys are looked for there first.
-The reading threads then took 0.7 times the CPU of the loop, where they had taken 3.2 times. That profile is of 3 million rows on crowded cores, so the drain was not timed.
+The reading threads then took 0.7 times the CPU of the loop, where they had taken 3.2 times. That profile is of 3 million rows on crowded cores, so it gives no time. [A million rows' drain](after-the-turns.md#commits) took as long as before, so something else limits that.
 
 **What it costs.** The loop may now wait for the disk, if the kernel has evicted a page of a commit that used to be refused. No run was that short of memory. The files take about 45 bytes a short key, and are not counted against the disk's reserve before they are made.
 An exact read still waits for the drain, so beside a commit of many millions it fails after its 30 s. It may then say that the tablet did not answer, with `57P03`, instead of naming the commit.
