@@ -30,7 +30,7 @@ It took 50 core-hours.
 
 ## The second answer: the age is near its target, and the writes are not
 
-The same 72 servers, on other and calmer machines, ran a017dcf4 with the mend of the livelock and the balancer's batches. Its history was not checked.
+The same 72 servers, on other and calmer machines, ran a017dcf4 with the mend of the livelock and the balancer's batches. Its history passed `check`.
 
 | ms | age p50; p99; worst | write p50; p99; worst | ticks over 50; 100; 170 ms |
 | --- | --- | --- | --- |
@@ -49,3 +49,39 @@ It took 25 core-hours.
 
 That predicts the age's target, narrowly, and a write p99 that depends on the clients' machines. It leaves out the controllers' fan-in, clients with a thousand peers, and stalls that many servers share.
 So: what are the ages and the writes on 1,008 servers, through a lost machine and a lost zone? That takes 256 machines, with 65 for the clients so that each sends 31,000 mutations a second.
+
+## The third answer (8a7d86e7): one bad machine stops the watermark
+
+1,008 servers held 20,160 tablets, and 18 sample servers 20 shards. 130 clients wrote 1.97 million mutations a second. **It is one run, and it is worse than that of 0.4.0,** which missed no panel on other machines.
+
+| ms | seconds | age p50; p99 or worst | write p50; p99 |
+| --- | --: | --- | --- |
+| the end of the ramp | 24 | 502; 3,146 | 66; 1,450 |
+| full load, with no fault injected | 44 | **the watermark stood still for 36 s** | about 93; 1,300 |
+| full load again, and a machine is killed | 27 | 557; 2,671 | 84; 672 |
+| a zone is cut off for 20 s, and returns | 41 | **worst 29,000** | the worst second's p99 16,900 |
+| afterwards | 28 | 647; 3,392 | 94; 832 |
+
+2,841 of 10,000 panels were missed, as too stale. None of the 128 clients that reported had a failed write. The median write is a fourteenth of 0.4.0's, and a panel took 53 to 78 ms. The controllers' leader used one core, and its loop never stalled for 100 ms.
+
+**The history could not be checked.** Copying files to 256 machines made the load begin 24 s late, and our script's time limit then cut off three clients before they had written their excerpts. A run should begin by a signal, and not at a time that was chosen before the copy.
+
+**What the logs and metrics show.** The chain of causes is inferred from them, without a profile.
+
+1. The hosts took 1.1 of a machine's 8 cores on average, but 4.6 and 5.2 from two. The small cluster that predicted the target had none over 2.0. The prediction took the slowest of 1,008 for fourteen draws from a calm 72.
+2. Teams lie on three machines, one in each zone. So all the leaders of one bad machine went to the same two others, whose cores were about two thirds busy before.
+3. Those twelve servers then saturated too. Their loops stalled for over 500 ms up to 25 times in 38 s, and the controllers took them for down and up again. They refused up to 80 requests a second, and yet went on taking up to 2,000 mutations.
+4. **Meanwhile they sent 6 to 17 deliveries a second to the samples, where a sound server sent 61,** and their ticks took 2 to 6 s to commit. The watermark waits for them. So an overloaded server still prefers its clients to its ticks.
+5. With a zone away, the same team needed the bad machine for every majority.
+
+Over all servers 1.7% of the ticks took over 170 ms, which is 170 times the small cluster's share, and 530 tablets changed leaders each second. One moved replica left a needless file of kept data.
+
+**What to try,** in this order, on one machine with three groups of starved servers that share their tablets:
+
+- A server refuses writes while its own ticks or deliveries are late, so that overload costs its writers and not every analyst.
+- A machine's servers have teammates on many machines, so that its leaders spread. That trades against [copysets](copysets.md).
+- No leader goes to a server that has no room for it.
+
+Six servers on 8 cores leave no room for a machine that loses half of them. The manual says four cores for each, which these machines could not give 1,008 servers.
+
+It took 371 core-hours.

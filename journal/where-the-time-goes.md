@@ -146,16 +146,53 @@ No check covers the owners' distinct counts at this size.
 
 It took 120 core-hours.
 
-## What stands in the way
-
-1. **The watermark, which is two thirds of a typical age.** It is 44 to 82 ms old before a shard is asked, where the limit is 14. It passes eight hops, of which two wait for the slowest of twenty machines, and the tick was 25 ms in the first run.
-   The machines wait, so the coordination has to change. Gateways could take frontiers from the shards' answers, in place of the keeper's commit and read.
-2. **The wait before the first round,** 26 to 35 ms of a panel's 70 to 150, of which a few are CPU. By reading, it is the read of the watermark: two round trips, after those of the read in flight.
-3. **Sending,** which is three times a shard's work. A round trip of 2.2 ms takes 10 to 13 between loops that share their cores with the host.
-4. **New panels in the slowest 1%:** distinct counts by week, the pivot and the drivers' join, in 4.5 rounds. Their shards compute for a third of the wait.
-5. **The first minute,** with cold code and files.
-
 ## The third run's question
 
 Panels now begin at an [offered watermark](offered-watermarks.md), ticks are quicker, and the collector keeps to a small heap. On one machine none of that meets uneven hosts or twenty real shards.
 What do they gain at full size, with the old and the new code on the same 28 machines, and what is left when a server dies while a rate is added?
+
+## The third run (d74b7a4f against 4d8a2dd0)
+
+These machines were the most uneven so far. The hosts took 1.2 to 1.4 of a shard's 8 cores on average, up to 4.7 of one, and up to 3.3 of a gateway's. The source had one replica on the same machines, so nothing could take a slow one's tablets.
+The old code ran first, just after the backfill. The new code then started on the same files, with the same seed. Each row is one run.
+
+| at 1%: age p50; p99; dashboard p99 | d74b7a4f | 4d8a2dd0 |
+| --- | --- | --- |
+| the first minute | 222 ms; 2.0 s; 22 s | 317 ms; 3.2 s; 13 s |
+| seconds 75 to 165 | 199; 573 ms; 3.1 s | 158; 383 ms; 2.1 s |
+| 3,000 analysts | | 385; 967 ms; **30 s** |
+| 300 again, with a new seed, for 75 s after 30 | | 149; 301 ms; 1.07 s |
+| a sample server is killed and a rate is added, for 45 s | | 188; 561 ms; 1.5 s |
+| a count of 97 million distinct values, three times: new; repeated | | 3.5 to 3.9 s; 83 to 395 ms |
+
+No panel was missed. **No target for an age or a dashboard is met.**
+
+| mean ms, in the second row: typical; the slowest 1% | d74b7a4f | 4d8a2dd0 |
+| --- | --: | --: |
+| answer age, at the gateway | 179; 960 | 141; 905 |
+| the watermark's age when shards were first asked at it | 139; 142 | 91; 244 |
+| panel time | 157; 2,319 | 108; 1,559 |
+| on the gateway, before the first round | 50; 121 | 10; 28 |
+| until half of the shards had answered | 31; 673 | 35; 418 |
+| until the last had | 84; 1,117 | 88; 1,078 |
+| on the gateway, between and after rounds | 23; 1,081 | 10; 454 |
+| **a shard among the first 90%:** computing | 6.5; 118 | **13.8**; 189 |
+| sending | 14; 108 | 10; 53 |
+| waiting for its turn, or held up | 3.6; 90 | 7.8; 133 |
+
+- **Offers took 40 ms off a panel, and with the quicker ticks 48 off its watermark's age.** The keeper refused 3 to 4% of them. No gateway's loop stalled for 100 ms.
+- **A shard's typical work doubled,** and a sample server went from 0.79 cores to 1.19, or 1.02 in the fourth row. [Digests](digests.md) and twice the ticks are the suspects. No profile has told them apart. No digest mismatched in the four periods whose metrics we read.
+- **3,000 analysts overloaded these machines,** where the second run's gave 6.1 s. A panel took 455 ms, of which 150 were a shard's queue, and the rest of the 30 s was the wait for the analysts' 150 connections. The old code did not run that stage here, so we cannot say how much of it is the code's.
+
+**Answers.** PostgreSQL gave 125 answers of the 0.01% sample again, from all four stages, and none differed. 23 more ran out of time. The larger samples were not checked.
+A first try had 20 of 74 differ. One of the twenty writers had finished after we gathered the replaced rows, so PostgreSQL lacked those.
+
+It took 197 core-hours, of which half was the load: the slowest machine needed over 20 minutes.
+
+## What stands in the way
+
+1. **The watermark is still half of a typical age,** 68 to 91 ms here. It waits for the slowest tablet server, which in this set-up has no replica to take over. A source of three replicas on machines of its own would show what the code leaves.
+2. **A shard's work for a repeat,** 13 ms where the limit is one. It also sets the capacity for 3,000 analysts.
+3. **The slowest shard,** which answers 50 to 85 ms after the median one. Most of that is its host.
+4. **New panels in the slowest 1%,** in four rounds or more: distinct counts are over half of them, then JSON and the pivot.
+5. **The first minute,** with cold code and files.

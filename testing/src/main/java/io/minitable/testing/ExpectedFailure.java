@@ -36,6 +36,6 @@ final class ExpectedFailure implements InvocationInterceptor {
             throw new AssertionError("The test of a known bug (" + bug + ") failed for another reason", failure);
         }
         throw new AssertionError("The test of a known bug (" + bug
-                + ") passes. If the bug is mended, remove @KnownBug and its line in the README.");
+                + ") passes. If the bug is mended, remove @KnownBug and its line among the known issues.");
     }
 }

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows one of the README's known issues. The test is written as it should pass. It runs, and counts
+ * Marks a test that shows one of the known issues. The test is written as it should pass. It runs, and counts
  * as passed only while it fails in the way given here.
  */
 @Target(ElementType.METHOD)
