@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 /** A bug, as a change to the text of one production class. Spaces and line breaks in that text do not matter. */
 enum PlantedBug {
     APPLYING_CHANGES_AT_OR_BELOW_THE_FRONTIER(
-            232, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
+            2437, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
     ACCEPTING_A_GAP(20, "sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
     ACCEPTING_AN_OLD_SNAPSHOT(3313, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
     FORGETTING_THE_FLOOR(
@@ -18,7 +18,7 @@ enum PlantedBug {
             "highestFloor, slowest.value(),",
             "Math.min(highestFloor, 0), slowest.value(),"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
-            3124,
+            313,
             "tablet.state.Capture",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
@@ -32,16 +32,16 @@ enum PlantedBug {
     CAPTURING_FOR_ONE_SAMPLING_ONLY(
             404, Runs.SITES, "tablet.state.Capture", "i < filters.size()", "i < Math.min(1, filters.size())"),
 
-    A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY(76, "tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
+    A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY(290, "tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
     A_LEADER_IGNORING_ITS_FLOOR(0, "tablet.replica.Proposer", ".setFloor(floor)", ""),
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(
             76, "tablet.replica.Proposer", "Math.min(reached, inFlight.getFirst().command.getFloor())", "reached"),
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            2251, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            751, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
-            1318,
+            770,
             "tablet.state.Absorption",
             "Space.valueOf(chunk.getSpace()) != Space.STATE",
             "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
@@ -49,7 +49,7 @@ enum PlantedBug {
             1749, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
     A_MISSING_FSYNC(2626, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            1812,
+            1813,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -58,40 +58,39 @@ enum PlantedBug {
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(
-            5439, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(395, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            9943, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
-    EVERY_LEADER_ON_ONE_BRANCH(7503, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
+            91, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
+    EVERY_LEADER_ON_ONE_BRANCH(751, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(3626, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            630,
+            3626,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            1314, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(878, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            2072, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(624, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
-            3983,
+            3755,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            2627,
+            6375,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
-            251,
+            11251,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
             "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
     A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
-            6003,
+            10687,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "if (hasLeader && !(",
@@ -104,9 +103,9 @@ enum PlantedBug {
             "highest = Math.max(highest, state.getHeldAt());",
             "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
     A_FRONTIER_PASSING_A_HELD_PART(
-            2000, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
+            686, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
     A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(
-            0,
+            3876,
             Runs.COMMITS,
             "tablet.commit.CommitRecovery",
             "if (part.state() == CommitPart.State.HELD) {",
