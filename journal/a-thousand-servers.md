@@ -87,7 +87,15 @@ Nothing smaller can tell: the false detours began only when each client had a th
 
 ## The second answer
 
-No panel was missed and no write failed. The ages still miss their targets. [The manual](../docs/scale.md#a-thousand-tablet-servers) has each phase.
+No panel was missed and no write failed. The ages still miss their targets. These are those of the worst sample:
+
+| ms | seconds | age p50 | age p99 | write p50; p99 |
+| --- | --- | --- | --- | --- |
+| nothing fails | 35 | 214 | 2,343 | 1,303; 8,651 |
+| a machine is destroyed | 14 | 198 | 975 | 1,516; 13,500 |
+| its replicas are rebuilt, a sample server pauses, tablets split and move, and a rate is added | 33 | 254 | 1,024 | 1,745; 16,908 |
+| a zone is cut off | 18 | 408 | 1,090 | 1,172; 18,481 |
+| it returns | 20 | 430 | 4,227 | 1,344; 13,304 |
 
 | 1,008 servers, one run each | first | second (a3761f88) |
 | --- | --- | --- |
