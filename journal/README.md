@@ -202,3 +202,4 @@ specification that it was built to. None of them is in this repository.
 - [The promises and tests that are weaker than 0.4.0's](promises-and-tests-since-0.4.md)
 - [The promises and tests that are weaker than 0.5.0's](promises-and-tests-since-0.5.md)
 - [The promises and tests that the speed work weakened](promises-and-tests-beside-the-speed-work.md)
+- [The promises and tests that offers and histories weakened](promises-and-tests-beside-offers-and-histories.md)
