@@ -1,6 +1,6 @@
 # Figures of earlier code
 
-[The manual](../docs/performance.md) has the current ones. This is that page as it stood before 0.4, with the methods of the benchmarks that have not run since.
+[The manual](../docs/performance.md) has the current ones. This page begins with the figures from before 0.4, and ends with [those that the manual gave until 0.6](#until-06).
 
 Each figure stands beside its target, misses included. Only [the first table](#dashboards), the [questions](#an-analysts-questions), and the tables of [a write's cost](#the-cost-of-a-write) and [failures](#when-one-node-fails) were measured on later code than the second release, commit 50f0e81a. [scale.md](../docs/scale.md) has those for hundreds of servers. [The other features](#the-other-features) and
 the cost of TLS were measured on the first release. Its exact queries had no worker process, which costs a grouped scan 20 to 45% more CPU.
@@ -302,3 +302,112 @@ the range. All passed `check`. `TLS=on bench/slice` measures the same at full si
 | panel p50, ms | 141 (113–172) | 145 (142–155) |
 
 Tablet servers that take single writes do about **15% fewer** a CPU-second. The differences in latency are within the noise.
+
+## Until 0.6
+
+These are of 0.4.0 or earlier, but for the column of 0.5.0. Unless a section says otherwise, the whole cluster and its load ran on one AMD EPYC virtual machine of 32 cores and 128 GB, which ran nothing else.
+
+### Dashboards on the seventh corpus
+
+```sh
+SIZE=small SAMPLE_CORES=4 STAGES=steady CORPUS=bench/seventh-corpus bench/dashboards --rows 20000000
+```
+
+Two sample servers of 4 cores hold 20 million changing rows, which is half of a real shard's rows and cores. The samples have true rates of 1%, 0.1% and 0.01%, and 300 analysts each send ten panels a minute.
+Nothing was tuned to these panels. The figures are of three runs of a warm minute, whose answers were not checked.
+
+| | measured | target |
+| --- | --- | --- |
+| failed panels, of about 3,000 | 75 to 81, all with the code of an error that 0.5.0 mends | none: **missed** |
+| answer age, p50 | 31 to 33 ms | 40 ms: met |
+| answer age, p99 at 1% | 104 to 138 ms | 150 ms: met |
+| dashboard time, p99 | 229 to 254 ms | 250 ms: **missed** in one run |
+| panels refused as biased | 8.1 to 8.5% | 2%: **missed** |
+
+At full size, commit 9f814c8f served 3,000 analysts the tuned `fourth-corpus` with no miss, and a dashboard p99 of 214 to 426 ms, against a target of 500.
+
+Memory's bandwidth limits a scan to about 1 ns a row. Plain totals take 1.6 to 2.3 ns, and sums by group 5 to 7, against a target of 3.
+A new panel takes **1.07 times** the CPU of the better of DuckDB and ClickHouse on a static copy, where the target is half. That is a geometric mean, from one run at commit 5fcb4c79:
+
+```sh
+mkdir /tmp/chdb && (cd /tmp/chdb && npm install chdb)
+CHDB=/tmp/chdb STAGES=costs CORPUS=bench/third-corpus bench/dashboards --rows 10000000
+```
+
+### Writes against PostgreSQL and Cassandra
+
+```sh
+bench/writes --rows 450000 --mutations 400000 --singles 50000 --rounds 2 --steady-seconds 8 --warm-up-seconds 25 --sample-cycles 0
+```
+
+Minitable has 100 tablets on 3 servers, 2 sample servers, 3 controllers and 2 gateways. PostgreSQL 18 has a primary that waits for either of two standbys, and a subscriber with a row filter.
+Cassandra 5 has three nodes, `QUORUM`, synced commit logs and no sample. The CPU time of every server process counts, and each run checks the final rows.
+These are three runs at commit 22d3cdf4. Cassandra ran once, while the host was crowded.
+
+| | Minitable | PostgreSQL | Cassandra | target |
+| --- | --- | --- | --- | --- |
+| 150 clients at 10,000 a second: mutations a CPU-second | 3,490 to 3,860 | 2,030 to 2,100 | 750 | 2.5 times PostgreSQL's: **missed**. 4 times Cassandra's: met |
+| their p99, ms | 16 to 19 | 10 to 12 | 32 | 10: **missed** |
+| 32 waiting clients: mutations a second | 16,300 to 16,700 | 17,100 to 18,200 | 6,500 | PostgreSQL's: **missed** |
+| batches of 100: mutations a CPU-second | 18,900 to 23,900 | 27,400 to 28,000 | 2,000 | PostgreSQL's: **missed** |
+| batches of 100: mutations a second | 95,000 to 116,000 | 256,000 to 259,000 | 30,000 | |
+
+### Batches and loads beside 0.5.0
+
+[The manual](../docs/performance.md#commits) has the method of `bench/sql-writes commits`. The figures are thousands of rows a second.
+
+| | commit af0475b8 | 0.5.0, not atomic | PostgreSQL | target |
+| --- | --- | --- | --- | --- |
+| batches that add to a counter, 6 s after the first write | 4.4 to 5.2 | 0.39 to 0.44 | 42 to 49 | 0.15 of PostgreSQL's: **missed**, at 0.10 |
+| batches that replace rows, after 10 s | 7.2 to 9.3 | 0.49 to 0.65 | 32 to 57 | the same: 0.14 to 0.29, **missed** in one run |
+| the same, `by_key` | 20 to 29 | 24 to 25 | | 0.5.0's: met at the median |
+| a second `COPY` | 60 to 77 | 63 to 74 | 98 to 141 | 0.5 of PostgreSQL's: 0.42 to 0.79, **missed** in one run |
+| `import` | 41 to 50 | 46 to 50 | | 0.5.0's: **missed** in two runs |
+
+### The other features on 0.4.0
+
+```sh
+bench/features --calls 500 --warm-up-rounds 1 --rounds 3
+```
+
+SQL through pgjdbc, the Java client and PostgreSQL 18 with two standbys do the same things to a table of 200,000 orders. Times are milliseconds for one operation, in the middle of three rounds at commit 22d3cdf4.
+The run was stopped before its last rows and its final comparison. The target is half of PostgreSQL's time, and **no feature meets it**.
+
+| | SQL | Java | PostgreSQL |
+| --- | --- | --- | --- |
+| read by key | 1.2 | 0.64 | 0.17 |
+| scan of 100 rows | 3.6 | 0.99 | 0.42 |
+| stream all rows | 1,010 | 569 | 798 |
+| `COPY TO` | 571 | | 298 |
+| exact `count(*)` | 73 | | 21 |
+| exact `GROUP BY` | 120 | | 52 |
+| exact sum over 100 rows | 11 | | 0.15 |
+| `COPY FROM`, or `writeAll` | 1,830 | 1,220 | 1,480 |
+| `import` of CSV, against psql's `\copy` | 3,990 | | 1,240 |
+| the same, 100 rows | 961 | | 14 |
+| insert | 2.2 | 1.6 | 1.2 |
+| a batch of 100 inserts in one tablet | 4.7 | 2.8 | 3.4 |
+| the same, scattered | 82 | 3.6 | 3.7 |
+| `UPDATE` by key | 3.5 | 2.2 | 1.2 |
+| `UPDATE` of all rows | 4,740 | 3,070 | 1,800 |
+| `DELETE` of a sixteenth | 684 | 216 | 53 |
+| connect and read one row | 8.7 | 9.7 | 6.9 |
+
+A read by key asks a majority of the replicas. The SQL batches went [row by row](../docs/writes.md#row-by-row), with a round trip for each change of tablet. [Commits](../docs/performance.md#commits) has today's default.
+A large `DELETE` is paced. A small `import` is mostly the start of a JVM, so use `\copy` for those in a loop.
+
+### A lossy link
+
+In `bench/failures`, with 30% of a tablet server's packets lost, commit 22d3cdf4 gave a slowest write of 4,784 ms and a worst age of 1,524.
+
+### Other benchmarks
+
+The sections before [this part](#until-06) have their commits and methods.
+
+| benchmark | result | target |
+| --- | --- | --- |
+| `bench/sql-writes`: scattered upserts with autocommit off | 25,000 to 37,000 a second | PostgreSQL's 52,000 to 62,000: **missed** |
+| `bench/store`: write amplification in a model of 50 GB | 4.6 | 4: **missed** |
+| `bench/refills`: a lost sample replica of 20 million rows is copied | 12 to 17 s | 40: met |
+| the same: write p99 during a backfill | up from 10.4 to 21.5 ms | 1.2 times: **missed** |
+| TLS everywhere | 15% fewer single writes a CPU-second | |

@@ -8,7 +8,7 @@ client and PostgreSQL, and fails unless all three get the same answers and end w
 
 Its first run, on four cores, put us behind PostgreSQL almost everywhere: 60 times for a small `import`, 50 for a driver's
 batch, 20 for a read by key, 6 for exact aggregates and 3.5 for `COPY FROM`. These are the gaps in the order in which we
-looked at them. [performance.md](../docs/performance.md#the-other-features) has today's figures.
+looked at them. [The earlier figures](earlier-figures.md#the-other-features-on-040) have the latest run.
 
 ## What was changed
 
