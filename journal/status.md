@@ -71,6 +71,8 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 - Memory that goes bad after it was [digested](digests.md) can stay in a kept result with no limit of time.
 - Limits of the design, each with its argument: [biased picks among near ties](near-ties.md), [restored former servers](bugs/former-servers-serve-an-idle-client.md), [clocks that all stand still](bugs/clocks-that-all-stand-still.md), and a [commit's lost home](lost-homes.md) that no node notices.
 
+**A broken promise, found by reading:** a Java client of 0.5 is refused by an altered table with an unsampled column, since it hashes the new flag into the columns' mark. `describeTable` could clear the flag for it.
+
 **Next, for the main job.**
 
 1. An overloaded team of tablet servers goes on taking writes while its ticks wait, and so stops the watermark. [The journal](source-on-machines.md#the-third-answer-8a7d86e7-one-bad-machine-stops-the-watermark) has three things to try.
@@ -100,7 +102,7 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 - Not traced: one `40001` of a `REPEATABLE READ` block without a fault, nine `26000`s of psycopg's batches after timeouts, and NULL bounds beside small commits during a warm-up.
 - No independent tester has tried commits with old or empty disks, forces, or outages longer than the deadline on real processes. The simulator has. Nobody else has checked 4c3a15ef, a24bfe0a, 52330c41 or b20dd958.
 
-**Known issues without a `@KnownBug` test:** a forced history, an overloaded team, most needless refusals under `auto`, a swept `DELETE` that stops halfway, a schedule's forgotten backups, the waits for the controllers other than a fence's, a starved client of 0.5, and `salvage`'s repeated rows.
+**Known issues without a `@KnownBug` test:** a forced history, an overloaded team, a client of 0.5 beside an unsampled column, most needless refusals under `auto`, a swept `DELETE` that stops halfway, a schedule's forgotten backups, the waits for the controllers other than a fence's, a starved client of 0.5, and `salvage`'s repeated rows.
 
 **Limits in the manual that stand in for a fix:** fences without controllers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, and a death and a restart without controllers.
 
@@ -112,7 +114,8 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 - CI_LINE
 - About 970 simulator seeds ran on various commits since d74b7a4f, and none on the last, where 10,000 are wanted. One failed, and [is mended](bugs/commit-answered-by-a-floor.md).
 - No independent tester has tried offers, digests, late leaders, turns, the exchange or `best` under faults. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
-- The roll from 0.5.0 last ran on 86f92c95. The scripts of earlier releases' bugs have not been run again. Many new tests were not seen to fail, and most gains were not timed apart.
+- The roll from 0.5.0, back and forward again kept all of 7,634 writes on cc83de27. The scripts of earlier releases' bugs have not been run again. Many new tests were not seen to fail, and most gains were not timed apart.
+- The latest review found the simulator's check of rows without their unsampled value wider than needed, and no test of seven new gates while they are closed.
 - No review covers the tests that changed between dc995c93 and 255f98a1, or 83eaad52, df8bdf3f and 86f92c95.
 - The source has 279,000 lines, from 245,000 at 0.5.0.
 
