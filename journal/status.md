@@ -111,7 +111,7 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 
 **Checks.**
 
-- `.ci/run` on a clean clone of cc83de27 passed every module up to acceptance, which has not ended. Later commits change only Markdown.
+- `.ci/run` on a clean clone of cc83de27 passed every other module and 101 of 143 acceptance classes, with no failure. It was stopped after 44 minutes, so **it is over its 40,** and may take 55. On 87a25d4f, 139 classes passed. `TableHistoryTest`, `SmallHeapTest`, `FearedFailuresTest` and `StorageFaultsTest` finished in neither run. Later commits change only Markdown.
 - About 970 simulator seeds ran on various commits since d74b7a4f, and none on the last, where 10,000 are wanted. One failed, and [is mended](bugs/commit-answered-by-a-floor.md).
 - No independent tester has tried offers, digests, late leaders, turns, the exchange or `best` under faults. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
 - The roll from 0.5.0, back and forward again kept all of 7,634 writes on cc83de27. The scripts of earlier releases' bugs have not been run again. Many new tests were not seen to fail, and most gains were not timed apart.
