@@ -48,4 +48,4 @@ A background thread also reads every column of each long block once. Otherwise t
 
 ## What it does not cover
 
-Memory that goes wrong after it was hashed, as in a dictionary, or during one scan or merge. A kept result has such an error until it is dropped. In 0.5.0 that was so too, except that a change of replica ended it.
+Memory that goes wrong after it was hashed, as in a dictionary, or during one scan or merge. Deleting the hour's limit left such an error in a kept result for good. In 0.5.0 a change of replica ended it. [Lifetimes](lifetimes.md) now bound it.

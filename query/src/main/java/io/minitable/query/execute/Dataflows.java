@@ -15,6 +15,7 @@ import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.relational.Dataflow;
+import io.minitable.vector.scan.Lifetime;
 import io.minitable.vector.scan.ShapeCache;
 import io.minitable.vector.scan.Unsupported;
 import java.time.Duration;
@@ -58,16 +59,16 @@ public final class Dataflows {
 
     public Dataflows(long maxBytes, MeterRegistry meters) {
         this.meters = meters;
-        this.small = newCache(maxBytes / 4, slot -> slot.sizeBytes);
-        this.large = newCache(maxBytes - maxBytes / 4 - maxBytes / 8, slot -> slot.sizeBytes);
-        this.sides = newCache(maxBytes / 8, Page::sizeBytes);
+        this.small = newCache(maxBytes / 4, ShapeCache.IDLE_LIMIT, slot -> slot.sizeBytes);
+        this.large = newCache(maxBytes - maxBytes / 4 - maxBytes / 8, ShapeCache.IDLE_LIMIT, slot -> slot.sizeBytes);
+        this.sides = newCache(maxBytes / 8, Lifetime.OF_SIDES, Page::sizeBytes);
     }
 
     /** It evicts by recency alone. One that admits by frequency keeps the dataflows of ended lineages, and turns their successors away. */
-    private static <V> Cache<Object, V> newCache(long maxBytes, ToLongFunction<V> bytes) {
+    private static <V> Cache<Object, V> newCache(long maxBytes, Duration limit, ToLongFunction<V> bytes) {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
-                .expireAfterAccess(ShapeCache.IDLE_LIMIT)
+                .expireAfterWrite(limit)
                 .maximumWeight(maxBytes)
                 .<Object, V>weigher((_, value) -> Ints.saturatedCast(SLOT_BYTES + bytes.applyAsLong(value)))
                 .build();

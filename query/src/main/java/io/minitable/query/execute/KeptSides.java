@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -12,7 +13,7 @@ import io.minitable.planner.Side;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Table;
-import java.time.Duration;
+import io.minitable.vector.scan.Lifetime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,8 +38,6 @@ final class KeptSides {
     /** About what the plans in a key take. */
     private static final int KEY_BYTES = 32 << 10;
 
-    private static final Duration IDLE_LIMIT = Duration.ofHours(1);
-
     private final Cache<List<JoinedPlan>, Kept> kept;
     private final Map<List<JoinedPlan>, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
     private final Counter reused;
@@ -61,12 +60,13 @@ final class KeptSides {
 
     private record Origin(Table.Stored table, boolean isSource) {}
 
-    KeptSides(long maxBytes, MeterRegistry meters) {
+    KeptSides(long maxBytes, MeterRegistry meters, Ticker clock) {
         this.kept = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .softValues()
                 .maximumWeight(maxBytes)
-                .expireAfterAccess(IDLE_LIMIT)
+                .ticker(clock)
+                .expireAfterWrite(Lifetime.OF_SIDES)
                 .<List<JoinedPlan>, Kept>weigher((_, entry) -> Ints.saturatedCast(KEY_BYTES
                         + entry.rows.stream().mapToLong(Broadcast::bytes).sum()))
                 .build();

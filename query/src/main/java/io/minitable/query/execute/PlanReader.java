@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.planner.JoinedPlan;
@@ -27,7 +28,7 @@ final class PlanReader {
         long memoryBytes =
                 settings.bytes("gateway.join_memory", Runtime.getRuntime().maxMemory() / 4);
         this.engines = engines;
-        this.kept = new KeptSides(memoryBytes, meters);
+        this.kept = new KeptSides(memoryBytes, meters, Ticker.systemTicker());
         this.maxSideBytes = memoryBytes / 2;
     }
 

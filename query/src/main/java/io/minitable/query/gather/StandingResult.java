@@ -5,6 +5,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.vector.scan.Lifetime;
 import io.minitable.vector.standing.MergedGroups;
 import io.minitable.vector.standing.Resolution;
 import io.minitable.vector.standing.SummaryColumns;
@@ -48,13 +49,15 @@ final class StandingResult {
     static final class Copy {
         final MergedGroups groups;
         final @Nullable SummaryColumns summaries;
+        final Lifetime lifetime;
         Loan loan;
 
         /** The version that the groups have. Null if they are empty, or if a shard sent plain rows, as it does for {@code random()}. */
         @Nullable
         Fetch latest;
 
-        Copy(MergedGroups groups, @Nullable SummaryColumns summaries, MemoryAccount memory) {
+        Copy(MergedGroups groups, @Nullable SummaryColumns summaries, Lifetime lifetime, MemoryAccount memory) {
+            this.lifetime = lifetime;
             this.groups = groups;
             this.summaries = summaries;
             this.loan = new Loan(memory);
@@ -80,10 +83,15 @@ final class StandingResult {
         }
     }
 
+    /** Its groups, if they are near the end of their lifetime. It needs no lock, and may be out of date. */
+    Optional<Copy> agingCopy() {
+        return Optional.ofNullable(copy).filter(groups -> groups.lifetime.wantsRenewal() && !groups.lifetime.isOver());
+    }
+
     /** Whether it has the groups of some version, or a query is fetching them. It needs no lock, and may be out of date. */
     boolean isKeptOrUnderWay() {
         Copy groups = copy;
-        return groups != null && (groups.latest != null || lock.isLocked());
+        return groups != null && ((groups.latest != null && !groups.lifetime.isOver()) || lock.isLocked());
     }
 
     void noteLackOfRoom() {

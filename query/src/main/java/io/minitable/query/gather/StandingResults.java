@@ -2,6 +2,7 @@ package io.minitable.query.gather;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.Counter;
@@ -19,6 +20,7 @@ import io.minitable.query.fetch.Shards;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
+import io.minitable.vector.scan.Lifetime;
 import io.minitable.vector.scan.ShapeCache;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -47,6 +49,7 @@ public final class StandingResults {
     /** So that a few large builds finish, instead of many running out of memory together. */
     private final Semaphore largeBuilds = new Semaphore(2, true);
 
+    private final Ticker clock;
     private final long maxBytes;
     private final ShapeCache<StandingResult> cache;
     private final MemoryAccount memory;
@@ -77,6 +80,12 @@ public final class StandingResults {
     }
 
     public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters) {
+        this(maxBytes, memory, meters, Ticker.systemTicker());
+    }
+
+    /** The clock is that of the results' {@link Lifetime}s. */
+    public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters, Ticker clock) {
+        this.clock = clock;
         this.maxBytes = maxBytes;
         this.cache = new ShapeCache<>(maxBytes);
         this.memory = memory;
@@ -122,6 +131,25 @@ public final class StandingResults {
                 }
             }
         }
+    }
+
+    /** Merges anew the results that are in use and near the end of their {@link Lifetime}, so that no query has to. */
+    public void renewAging(Function<Read.Partial, Shards> latest) {
+        for (ShapeCache<StandingResult>.Entry entry : cache.entriesOf(_ -> true)) {
+            StandingResult.Copy old = entry.value().agingCopy().orElse(null);
+            StandingResult.Fetch fetch = old == null ? null : old.latest;
+            if (old != null && fetch != null && entry.isWorthUpkeep()) {
+                try {
+                    Visit.renew(this, entry, old, fetch.read(), latest.apply(fetch.read()));
+                } catch (MinitableException failure) {
+                    LOG.debug("An aging result was not renewed", failure);
+                }
+            }
+        }
+    }
+
+    Lifetime newLifetime() {
+        return new Lifetime(clock);
     }
 
     /** Whether the read would probably start from kept groups. */

@@ -22,7 +22,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Updates the large standing results that nobody has asked for lately, before the shards forget the rows of their watermarks. So a
- * dashboard that is refreshed every five minutes is not merged anew each time. A small result is left to be sent again.
+ * dashboard that is refreshed every five minutes is not merged anew each time. A small result is left to be sent again. It also
+ * merges the successors of aging results.
  */
 public final class StandingUpkeep {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -50,10 +51,13 @@ public final class StandingUpkeep {
     /** With two minutes of retention, a round starts every 20 s and takes the results that are over 80 s old. */
     private void schedule(Worker worker) {
         environment.loop().schedule(retention.dividedBy(6), () -> {
-            var _ = worker.run(() -> standing.keepUp(
-                            Range.closed(retention.dividedBy(3).multipliedBy(2), retention), this::latestShards))
-                    .whenComplete((_, _) -> schedule(worker));
+            var _ = worker.run(this::runRound).whenComplete((_, _) -> schedule(worker));
         });
+    }
+
+    private void runRound() {
+        standing.keepUp(Range.closed(retention.dividedBy(3).multipliedBy(2), retention), this::latestShards);
+        standing.renewAging(this::latestShards);
     }
 
     /** They may not scan, since nobody waits for the result. */

@@ -60,7 +60,10 @@ final class Visit implements AutoCloseable {
     private static final int COLUMN_BYTES = 150;
 
     private final StandingResults owner;
-    private final ShapeCache<StandingResult>.Entry entry;
+
+    /** Null for a draft, which no query can find. */
+    private final ShapeCache<StandingResult>.@Nullable Entry entry;
+
     private final StandingResult result;
     private final Read.Partial read;
     private final Shards shards;
@@ -78,9 +81,18 @@ final class Visit implements AutoCloseable {
     private boolean isUpkeep;
 
     Visit(StandingResults owner, ShapeCache<StandingResult>.Entry entry, Read.Partial read, Shards shards) {
+        this(owner, entry, entry.value(), read, shards);
+    }
+
+    private Visit(
+            StandingResults owner,
+            ShapeCache<StandingResult>.@Nullable Entry entry,
+            StandingResult result,
+            Read.Partial read,
+            Shards shards) {
         this.owner = owner;
         this.entry = entry;
-        this.result = entry.value();
+        this.result = result;
         this.read = read;
         this.shards = shards;
         this.growth = owner.memory().claim(Use.SPARE);
@@ -184,6 +196,31 @@ final class Visit implements AutoCloseable {
         }
     }
 
+    /** Fetches all of a result's groups again, for no query. Queries go on with the old copy until the new one takes its place. */
+    static void renew(
+            StandingResults owner, ShapeCache<StandingResult>.Entry entry, Copy old, Read.Partial read, Shards shards) {
+        SummaryColumns summaries = old.summaries;
+        try (var draft = new Visit(owner, null, new StandingResult(), read, shards);
+                var replies = new Replies(read, shards)) {
+            draft.result.hasCancellingSums = !old.groups.isSigned();
+            Copy fresh = draft.update(
+                    replies, read.fragment(), Integer.MAX_VALUE, summaries == null ? null : summaries::emptyTwin);
+            if (fresh != null && (fresh.summaries == null || fresh.summaries.isResolved())) {
+                try (var visit = new Visit(owner, entry, read, shards)) {
+                    visit.replace(old, fresh);
+                }
+            }
+        }
+    }
+
+    private void replace(Copy old, Copy fresh) {
+        isUpkeep = true;
+        if (old.equals(result.copy)) {
+            result.forgetGroups();
+            result.copy = fresh;
+        }
+    }
+
     /**
      * Whether the replies lead from the copy to this query's version. Their differences must start from the very rows that the copy was
      * made of. Those of another replica are the same unless one of the two is wrong, or the source has lost writes.
@@ -210,7 +247,7 @@ final class Visit implements AutoCloseable {
     }
 
     private static boolean canUpdate(Copy copy, List<KeyRange> parts) {
-        return copy.latest != null && copy.groups.follow(parts);
+        return copy.latest != null && !copy.lifetime.isOver() && copy.groups.follow(parts);
     }
 
     /** The kept groups if they can be updated, and otherwise empty ones. */
@@ -225,7 +262,8 @@ final class Visit implements AutoCloseable {
         result.forgetGroups();
         try {
             SummaryColumns columns = summaries == null ? null : summaries.get();
-            result.copy = new Copy(new MergedGroups(fragment, parts, isSigned, columns), columns, owner.memory());
+            result.copy = new Copy(
+                    new MergedGroups(fragment, parts, isSigned, columns), columns, owner.newLifetime(), owner.memory());
             return result.copy;
         } catch (Unsupported _) {
             throw new Rounds.NoRoom(SqlState.LIMIT_EXCEEDED.error("groups with such keys cannot be merged in memory"));
@@ -353,25 +391,31 @@ final class Visit implements AutoCloseable {
     @Override
     public void close() {
         try (growth) {
-            Copy copy = result.copy;
-            if (!owner.canKeep(result.sizeBytes())) {
-                result.noteLackOfRoom();
-            } else if (copy != null && !copy.groups.isWorthKeeping()) {
-                result.forgetGroups();
-            }
-            if (isUpkeep) {
-                entry.weighUpkeep(result.sizeBytes() - startBytes, System.nanoTime() - startNanos);
-            } else {
-                entry.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
-            }
-            if (copy != null && entry.isEvicted()) {
-                copy.loan.disown(copy.groups.sizeBytes());
+            if (entry != null) {
+                weighIn(entry);
             }
         } finally {
             if (isLargeBuild) {
                 owner.largeBuilds().release();
             }
             result.lock.unlock();
+        }
+    }
+
+    private void weighIn(ShapeCache<StandingResult>.Entry place) {
+        Copy copy = result.copy;
+        if (!owner.canKeep(result.sizeBytes())) {
+            result.noteLackOfRoom();
+        } else if (copy != null && !copy.groups.isWorthKeeping()) {
+            result.forgetGroups();
+        }
+        if (isUpkeep) {
+            place.weighUpkeep(result.sizeBytes() - startBytes, System.nanoTime() - startNanos);
+        } else {
+            place.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
+        }
+        if (copy != null && place.isEvicted()) {
+            copy.loan.disown(copy.groups.sizeBytes());
         }
     }
 

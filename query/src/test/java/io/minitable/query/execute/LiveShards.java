@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.AtomicLongMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.duckdb.worker.WorkerOptions;
 import io.minitable.planner.Read;
@@ -48,7 +49,9 @@ final class LiveShards implements Shards, AutoCloseable {
     private final ScanPool pool = new ScanPool(2, Thread::startVirtualThread);
     private final EngineWorkers workers;
     private final Derivations derivations;
-    private final ScanExecutor[] servers = {newServer(), newServer()};
+    private final Path folder;
+    final ManualClock clock = new ManualClock();
+    private final ScanExecutor[] servers = new ScanExecutor[2];
     private final long[] floors = new long[servers.length];
     private final List<KeyRange> parts = new ArrayList<>();
     private final Set<KeyRange> onSecondServer = new HashSet<>();
@@ -76,6 +79,8 @@ final class LiveShards implements Shards, AutoCloseable {
     final AtomicLong queued = new AtomicLong();
 
     LiveShards(Path folder) {
+        this.folder = folder;
+        Arrays.setAll(servers, _ -> newServer());
         workers = new EngineWorkers(
                 folder,
                 new WorkerOptions(256L << 20, 1, Duration.ofMinutes(10), true, List.of(Engines.Setup.class)),
@@ -86,7 +91,7 @@ final class LiveShards implements Shards, AutoCloseable {
     }
 
     private ScanExecutor newServer() {
-        return new ScanExecutor(pool, 256 << 20, 256 << 20);
+        return new ScanExecutor(pool, 256 << 20, 256 << 20, folder, clock);
     }
 
     /** Starts again with one shard. */
@@ -110,6 +115,14 @@ final class LiveShards implements Shards, AutoCloseable {
     /** Loses the kept groups, as an eviction does. */
     void restart(int server) {
         servers[server] = newServer();
+    }
+
+    /** The background work of the first server. */
+    void renewAging() {
+        try (QueryDeriver deriver = derivations.open()) {
+            parts.forEach(keys ->
+                    servers[0].renewAging(table.view(keys, Rate.WHOLE, watermark, floors[0]), deriver, atShard));
+        }
     }
 
     /** Has a server forget all the changes so far. */

@@ -67,6 +67,7 @@ final class LiveTable {
     private final LongFunction<List<Object>> rowOfId;
     private final List<BandBlocks.Entry> blocks = new ArrayList<>();
     private final Map<Long, Place> places = new HashMap<>();
+    private final List<long[]> keptBitmaps = new ArrayList<>();
     private final RandomGenerator random;
     private final int ids;
     private long now;
@@ -148,6 +149,11 @@ final class LiveTable {
         }
     }
 
+    /** Flips bits of the first block's bitmap in place, as faulty memory would. Digests that have been taken stay as they are. */
+    void flipBits() {
+        keptBitmaps.getFirst()[0] ^= 0xFFFF;
+    }
+
     /** Deletes some rows, and writes a share of them anew. */
     private void write(LongStream changed, double share) {
         now++;
@@ -185,7 +191,8 @@ final class LiveTable {
                 var entry = byKey.get(inOrder.next().getKey());
                 places.put(entry.getKey(), new Place(blocks.size(), row, entry.getValue()));
             }
-            blocks.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
+            keptBitmaps.add(Bitmaps.all(block.rowCount()));
+            blocks.add(new BandBlocks.Entry(block, Visibility.of(keptBitmaps.getLast())));
         });
     }
 

@@ -23,6 +23,8 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import io.minitable.types.batch.RowBatches;
+import io.minitable.vector.scan.Lifetime;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +46,8 @@ class OverlappingReadsTest implements KeptSides.Versions {
             List.of(
                     new Side("cities", new JoinedPlan(planOf("of cities")), null, true),
                     new Side("leaders", new JoinedPlan(planOf("of leaders")), null, false)));
-    private final KeptSides kept = new KeptSides(1 << 20, new SimpleMeterRegistry());
+    private final ManualClock clock = new ManualClock();
+    private final KeptSides kept = new KeptSides(1 << 20, new SimpleMeterRegistry(), clock);
     private volatile Supplier<Object> version = () -> 1;
 
     @Test
@@ -122,6 +125,18 @@ class OverlappingReadsTest implements KeptSides.Versions {
             assertThat(guess()).isEmpty();
             readDimensions();
         }
+    }
+
+    @Test
+    void aDimensionInConstantUseIsReadAgainThoughItNeverChanges() {
+        Broadcast first = readDimensions().get("cities");
+        for (int minute = 1; minute < Lifetime.OF_SIDES.toMinutes(); minute++) {
+            clock.advance(Duration.ofMinutes(1));
+            assertThat(readDimensions().get("cities")).isSameAs(first);
+        }
+        clock.advance(Duration.ofMinutes(1));
+        assertThat(guess()).isEmpty();
+        assertThat(readDimensions().get("cities")).isNotSameAs(first);
     }
 
     private void fail(Map<String, Broadcast> rows) {

@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -26,10 +27,12 @@ import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.types.SqlType;
+import io.minitable.vector.scan.Lifetime;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +84,7 @@ class StandingResultsTest {
         final Rounds rounds;
 
         Gateway(long keptBytes, int fewRows) {
-            this.rounds = new Rounds(fewRows, new StandingResults(keptBytes, memory, meters), shards);
+            this.rounds = new Rounds(fewRows, new StandingResults(keptBytes, memory, meters, shards.clock), shards);
         }
 
         Feed fetch(Read.Partial read) {
@@ -369,6 +372,57 @@ class StandingResultsTest {
             churn(20);
             gateway.check(sql);
         }
+    }
+
+    static Stream<String> keptPanels() {
+        return Stream.concat(
+                PANELS_OF_EACH_FORM.stream(),
+                Stream.of(
+                        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY score), count(*) FROM clicks",
+                        "SELECT id, kind FROM clicks ORDER BY id LIMIT 30"));
+    }
+
+    /** Gives a gateway and its shards kept results with an error that no digest shows. */
+    private Gateway afterAFlipDuringOneScan(String sql) {
+        shards.load(new LiveTable(2_000, new SplittableRandom(14)));
+        new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS).check(sql);
+        shards.restart(0);
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        shards.table.flipBits();
+        gateway.fetch(sql).close();
+        shards.table.flipBits();
+        assertThatThrownBy(() -> gateway.check(sql)).isInstanceOf(AssertionError.class);
+        return gateway;
+    }
+
+    @ParameterizedTest
+    @MethodSource("keptPanels")
+    void anErrorOfFaultyMemoryEndsWithTheLifetimesOfTheResults(String sql) {
+        Gateway gateway = afterAFlipDuringOneScan(sql);
+        for (int minute = 0; minute < 2 * Lifetime.OF_RESULTS.toMinutes(); minute++) {
+            shards.clock.advance(Duration.ofMinutes(1));
+            churn(3);
+            gateway.fetch(sql).close();
+        }
+        gateway.check(sql);
+    }
+
+    @ParameterizedTest
+    @MethodSource("keptPanels")
+    void resultsInUseAreRenewedWithoutAQueryWaitingForIt(String sql) {
+        Gateway gateway = afterAFlipDuringOneScan(sql);
+        for (int minute = 0; minute < 2 * Lifetime.OF_RESULTS.toMinutes(); minute++) {
+            shards.clock.advance(Duration.ofMinutes(1));
+            shards.renewAging();
+            gateway.rounds.standing().renewAging(_ -> shards);
+            churn(3);
+            double wholes = gateway.answers("whole");
+            shards.resetCounts();
+            gateway.fetch(sql).close();
+            assertThat(shards.scans).hasValue(0);
+            assertThat(gateway.answers("whole")).isEqualTo(wholes);
+        }
+        gateway.check(sql);
     }
 
     @ParameterizedTest

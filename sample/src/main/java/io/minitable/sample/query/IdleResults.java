@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Refreshes the kept results that nobody has asked for lately, before a fold forgets the changes since. So a dashboard that is refreshed
- * every five minutes is not scanned each time. Its state belongs to the loop.
+ * every five minutes is not scanned each time. It also builds the successors of aging results. Its state belongs to the loop.
  */
 final class IdleResults {
     private static final Logger LOG = LoggerFactory.getLogger(IdleResults.class);
@@ -98,6 +98,7 @@ final class IdleResults {
                             read.watermark() - retentionMicros / 3 * 2,
                             session.deriver(),
                             session::throwIfCancelled);
+            engines.executor().renewAging(view, session.deriver(), session::throwIfCancelled);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import com.google.common.base.Ticker;
 import io.minitable.core.KeyRange;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.block.ShardView;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Kept} results of recent queries, and the indexes and codes that all share, within a bound on their memory. Any thread may use it. */
 final class GroupCache {
+    private final Ticker clock;
     private final long maxBytes;
     private final TimeIndexes indexes;
     private final WideCodes wideCodes;
@@ -24,7 +26,8 @@ final class GroupCache {
         }
     }
 
-    GroupCache(long maxBytes) {
+    GroupCache(long maxBytes, Ticker clock) {
+        this.clock = clock;
         this.indexes = new TimeIndexes(maxBytes / 4);
         this.wideCodes = new WideCodes(maxBytes / 8);
         this.maxBytes = maxBytes - maxBytes / 4 - maxBytes / 8;
@@ -70,7 +73,9 @@ final class GroupCache {
         return results.claim(
                 new Scope(leaders, view),
                 shape,
-                () -> shape.fragment().aggregated() ? new KeptGroups(shape, wideCodes, leaders) : new KeptRows(shape));
+                () -> shape.fragment().aggregated()
+                        ? new KeptGroups(shape, wideCodes, leaders, clock)
+                        : new KeptRows(shape, clock));
     }
 
     long sizeBytes() {

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.fragment.Fragment;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     private final ReentrantLock lock = new ReentrantLock();
+    private final Ticker clock;
+    private volatile Lifetime lifetime;
     private volatile Shape shape;
     private volatile @Nullable T result;
     private ShardView.@Nullable Mark mark;
@@ -26,8 +29,10 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     /** Of the rows at the mark, as they were read then. */
     private long digest;
 
-    Kept(Shape shape) {
+    Kept(Shape shape, Ticker clock) {
         this.shape = shape;
+        this.clock = clock;
+        this.lifetime = new Lifetime(clock);
     }
 
     /** Computes the result from all the rows. */
@@ -55,7 +60,7 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     /** It stays true during a refresh. */
     boolean hasResult() {
         T kept = result;
-        return kept != null && isUsable(kept);
+        return kept != null && isUsable(kept) && !lifetime.isOver();
     }
 
     /** Waits for a query that is computing the same, which is quicker than doing so too. */
@@ -82,6 +87,7 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         } catch (Rescan | Unsupported | MinitableException failure) {
             onScan.accept(Rescan.reasonOf(failure));
             result = null;
+            lifetime = new Lifetime(clock);
             latest = build(scan, wanted.fragment(), view);
         }
         mark = view.mark();
@@ -112,6 +118,26 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         }
     }
 
+    boolean wantsRenewal() {
+        return hasResult() && lifetime.wantsRenewal();
+    }
+
+    /** Builds the result anew without the lock, so that queries go on with the old one. The step that it gives needs the lock, and swaps them. */
+    Runnable renewal(Scan scan, ShardView view) {
+        var newLifetime = new Lifetime(clock);
+        Shape built = shape;
+        long newDigest = digest(scan, view, view.scope().at());
+        T fresh = Claimant.run(() -> build(scan, built.fragment(), view), MemoryBudget::exhausted);
+        trim(fresh);
+        return () -> {
+            mark = view.mark();
+            digest = newDigest;
+            shape = built;
+            lifetime = newLifetime;
+            result = fresh;
+        };
+    }
+
     /** Drops what only a running query needs. */
     void trim(T kept) {}
 
@@ -119,6 +145,9 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         T kept = result;
         if (kept == null) {
             throw new Rescan(Rescan.Reason.NEW);
+        }
+        if (lifetime.isOver()) {
+            throw new Rescan(Rescan.Reason.WORN);
         }
         if (!isUsable(kept)) {
             return kept;

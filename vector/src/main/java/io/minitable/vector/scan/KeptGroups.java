@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Shape;
@@ -26,8 +27,8 @@ final class KeptGroups extends Kept<Groups> {
     /** Until when the groups are taken to be too many to keep, if they were. */
     private volatile @Nullable Long tooManyUntilNanos;
 
-    KeptGroups(Shape shape, WideCodes wideCodes, @Nullable Leaders leaders) {
-        super(shape);
+    KeptGroups(Shape shape, WideCodes wideCodes, @Nullable Leaders leaders, Ticker clock) {
+        super(shape, clock);
         this.leaders = leaders;
         this.wideCodes = wideCodes;
     }

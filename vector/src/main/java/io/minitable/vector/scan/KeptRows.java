@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.fragment.Columns;
@@ -44,8 +45,8 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
     /** The cells of a copy are the results, the keys of the order, and the hash of the row's key. */
     private final int firstKey;
 
-    KeptRows(Shape shape) {
-        super(shape);
+    KeptRows(Shape shape, Ticker clock) {
+        super(shape, clock);
         this.top = Objects.requireNonNullElse(
                 shape.fragment().top(), new Fragment.Top(List.of(), List.of(), Long.MAX_VALUE));
         long count = Math.min(top.count(), MAX_ROWS);

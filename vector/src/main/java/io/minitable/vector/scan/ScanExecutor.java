@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.minitable.core.MinitableException;
@@ -37,10 +38,15 @@ public final class ScanExecutor {
 
     /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. The folder is for temporary files. */
     public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes, Path folder) {
+        this(pool, workBytes, reuseBytes, folder, Ticker.systemTicker());
+    }
+
+    /** The clock is that of the kept results' {@link Lifetime}s. */
+    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes, Path folder, Ticker clock) {
         this.room = new Scan.Room(workBytes - workBytes / 4, folder);
         this.pool = pool;
         this.memory = new MemoryBudget(workBytes);
-        this.cache = new GroupCache(reuseBytes);
+        this.cache = new GroupCache(reuseBytes, clock);
         this.digests = new RowDigests(reuseBytes / 32);
     }
 
@@ -85,6 +91,33 @@ public final class ScanExecutor {
             } finally {
                 kept.unlock();
             }
+        }
+    }
+
+    /** Builds anew, from a view of the same keys, the kept results that are in use and near the end of their {@link Lifetime}. */
+    public void renewAging(ShardView view, Deriver deriver, Runnable checkpoint) {
+        for (ShapeCache<Kept<?>>.Entry entry : cache.entriesOf(view)) {
+            checkpoint.run();
+            Kept<?> kept = entry.value();
+            if (kept.wantsRenewal() && entry.isWorthUpkeep()) {
+                try (Query query = open(view, deriver, Requester.UNKNOWN, checkpoint)) {
+                    swap(entry, kept.renewal(query.scan, view), checkpoint);
+                } catch (GroupLimit.Exceeded | Unsupported | MinitableException _) {
+                    // Its lifetime runs out, and the next query scans.
+                }
+            }
+        }
+    }
+
+    private static void swap(ShapeCache<Kept<?>>.Entry entry, Runnable renewal, Runnable checkpoint) {
+        Kept<?> kept = entry.value();
+        kept.lock(checkpoint);
+        try {
+            long startBytes = kept.sizeBytes();
+            renewal.run();
+            entry.weighUpkeep(kept.sizeBytes() - startBytes, 0);
+        } finally {
+            kept.unlock();
         }
     }
 

@@ -28,6 +28,8 @@ public final class SummaryColumns {
     private static final int BATCH_ROWS = 4096;
 
     private final Gathering.Summarized wanted;
+    private final List<PartialAggregate> counted;
+    private final Map<Integer, Resolution> resolutions;
     private final Scopes scopes;
 
     /** For each subset, a bit for each hash part that it has. */
@@ -46,6 +48,8 @@ public final class SummaryColumns {
             Gathering.Summarized wanted, List<PartialAggregate> counted, Map<Integer, Resolution> resolutions) {
         int partCount = wanted.subsets().size() > 1 ? Probe.PARTS : 1;
         this.wanted = wanted;
+        this.counted = counted;
+        this.resolutions = resolutions;
         this.partBits = Integer.numberOfTrailingZeros(partCount);
         this.scopes = new Scopes(partCount > 1);
         this.subsets = wanted.subsets().stream()
@@ -73,6 +77,11 @@ public final class SummaryColumns {
         }
         wanted.summaries()
                 .forEach(summary -> wanted.subsets().forEach(_ -> columns.add(new GrowingColumn(summary.type()))));
+    }
+
+    /** New ones for the same read, with no values yet. */
+    public SummaryColumns emptyTwin() {
+        return new SummaryColumns(wanted, counted, resolutions);
     }
 
     List<GrowingColumn> columns() {
