@@ -32,6 +32,16 @@ public final class ColumnMarks {
                 .build();
     }
 
+    /**
+     * The table as a Java client is told of it. The last release's client hashes every field of a column that it does not know, so it must
+     * get none that {@link #asMade} leaves out. No client needs to know which columns are unsampled.
+     */
+    public static TableDescriptor forClients(TableDescriptor table) {
+        TableDescriptor.Builder told = table.toBuilder();
+        told.getSchemaBuilder().getColumnsBuilderList().forEach(ColumnDescriptor.Builder::clearUnsampled);
+        return told.build();
+    }
+
     public boolean areFewerThan(ColumnsMark mark) {
         return mark.getCount() > hashes.length;
     }

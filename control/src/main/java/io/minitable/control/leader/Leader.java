@@ -43,6 +43,7 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
 import io.minitable.protocol.VersionState;
+import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -368,11 +369,11 @@ public final class Leader {
         return term.log()
                 .barrier()
                 .thenApply(_ -> DescribeTableResponse.newBuilder()
-                        .setTable(term.state()
+                        .setTable(ColumnMarks.forClients(term.state()
                                 .catalog()
                                 .requireTable(request.getName())
                                 .requireNoHistory()
-                                .descriptor())
+                                .descriptor()))
                         .setClusterVersion(
                                 term.state().catalog().clusterVersion().number())
                         .build());
