@@ -72,9 +72,24 @@ So the default pace is now `8MB`, at which 40 million narrow rows take about an 
 `TableHistoryTest` compares each time, row by row and figure by figure, with the live sample under `read_at`. It also has a kill of every node with emptied sample servers, both kinds of restore, and gateways killed in mid-copy.
 `KeptSampleTest` runs the controllers' rules, pins and shards under the simulator's faults, with a copier of its own, since the gateway's blocks. Twenty seeds passed. Two planted bugs each failed the first seed: no gaps in the range, and a time seen from its `as_of`.
 
+## A time that loses rows
+
+A force of a history's tablet could take part of a kept time, which was then scaled as if it were whole. So could a rollback, and a backup carried the damage along.
+
+| option | verdict |
+| --- | --- |
+| The force's command marks the times that overlap its keys | It misses rollbacks, which have no command: shards see the fork, rebuild and serve before the controllers hear. It would also hide whole times, since the survivor's last timestamp does not tell what it lacks. |
+| Mark them when a loss is listed | The same race, and a loss that no node remembers is never listed. |
+| Count once after each rebuild, and record the result | A shard that is rebuilt after a fork keeps its bands' ids, so nothing in the catalog or an answer tells of it. One false count would hide a time for good. |
+| **Count the times' rows with each answer** | Chosen. A time's rows never change, and the record has their number, so the count is the definition of whole. It needs no field or command, and no knowledge of the cause. |
+
+The count is a panel like any other, so shards keep its result. It runs after the query and at a later watermark, since a long join may outlast the retention and lost rows do not return. The gateway guesses the lost times from its last count, so only the first query after a loss runs twice.
+`minitable.history_times` and the audit use the same count. It costs each query of a history one more round to the shards, and a first query at a small rate reads `as_of` in the largest sample.
+
+`TableHistoryTest` forces a tablet in the middle of a time and restores a backup of that, and rolls the tablet servers back to the middle of a copy.
+
 ## What stands in the way
 
 - A figure over rows of several times, such as a weekly mean, has no bounds but those that `best` takes from halves.
 - A join of two times runs on the gateway, like any join of two samples' rows.
 - One gateway copies a time, into one tablet at a time.
-- A force of a history's tablet can lose rows of a kept time, which is then scaled as it is. `minitable.lost_writes` and the audit show it.

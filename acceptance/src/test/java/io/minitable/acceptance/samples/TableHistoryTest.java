@@ -34,9 +34,11 @@ class TableHistoryTest {
     @BeforeAll
     static void start() {
         cluster = TestCluster.start(
-                1,
+                2,
                 1,
                 Map.of(
+                        "controller.tablet_replicas",
+                        "1",
                         "backup.locations",
                         backups.toString(),
                         "sample.retention",
@@ -331,6 +333,107 @@ class TableHistoryTest {
         String keptRows = "SELECT sum(sample_rows) FROM minitable.history_times WHERE history_name = 'visits_history'";
         String storedRows = "SELECT max(rows_checked) FROM minitable.audit('visits_history')";
         await().atMost(PATIENCE).until(() -> cluster.value(storedRows).equals(cluster.value(keptRows)));
+    }
+
+    @Test
+    void aTimeThatAForceLeavesInPartIsAbsentAndListedEvenAfterARestore() throws SQLException, IOException {
+        create("forced");
+        cluster.execute(keep("forced"));
+        keepAnother("forced");
+        keepAnother("forced");
+        List<String> times = times("forced", "kept");
+        List<List<String>> rows = rowsOf("forced_history");
+        for (String url : List.of("p2", "p3")) {
+            cluster.execute("CALL minitable.split_tablet('forced_history', '%s', '%s')".formatted(times.get(1), url));
+        }
+        String middle = await().atMost(PATIENCE)
+                .until(
+                        () -> cluster.query("SELECT tablet_id FROM minitable.tablets WHERE start_key LIKE '%p2%'"),
+                        found -> !found.isEmpty())
+                .getFirst()
+                .getFirst();
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> isAloneOnTheSecondServer(middle));
+
+        cluster.kill(cluster.node("tablet-2"));
+        cluster.execute(
+                "CALL minitable.force_tablet(%s, accept_data_loss => true, accept_empty => true)".formatted(middle));
+        cluster.restart();
+
+        assertOnlyLost(times.get(1), "forced", rows);
+        String location = backups.resolve("forced").toString();
+        cluster.execute(
+                "CALL minitable.backup('%s')".formatted(location),
+                "DROP TABLE forced CASCADE",
+                "CALL minitable.restore('%s')".formatted(location));
+        assertOnlyLost(times.get(1), "forced", rows);
+    }
+
+    /** Makes the moves that are still needed. */
+    private static boolean isAloneOnTheSecondServer(String tabletId) throws SQLException {
+        List<List<String>> moves = cluster.query("""
+                SELECT tablet_id, replicas[1], wanted
+                FROM (SELECT *, CASE tablet_id WHEN %s THEN 'tablet-2' ELSE 'tablet-1' END AS wanted FROM minitable.tablets) t
+                WHERE replicas <> ARRAY[wanted]""".formatted(tabletId));
+        for (List<String> move : moves) {
+            cluster.execute("CALL minitable.move_tablet(%s, '%s', '%s')".formatted(move.toArray()));
+        }
+        return moves.isEmpty();
+    }
+
+    @Test
+    void aTimeThatARollbackLeavesInPartIsAbsentAndListed(@TempDir Path copies) throws SQLException, IOException {
+        create("undone");
+        cluster.execute(keep("undone"), "ALTER SYSTEM SET gateway.history_bytes_per_second = '16kB'");
+        String stored = "SELECT max(rows_checked) FROM minitable.audit('undone_history')";
+        long rowsOfATime = Long.parseLong(cluster.value(stored));
+        cluster.execute("CALL minitable.stop_history('undone')", keep("undone").replace(")", ", wait => false)"));
+        await().atMost(PATIENCE).until(() -> Long.parseLong(cluster.value(stored)) > rowsOfATime);
+
+        List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
+        servers.forEach(cluster::pause);
+        for (LocalNode server : servers) {
+            TestCluster.copyTree(server.dataDir(), copies.resolve(server.name()));
+        }
+        servers.forEach(cluster::resume);
+        cluster.execute("ALTER SYSTEM RESET gateway.history_bytes_per_second");
+        List<String> times = await().atMost(PATIENCE).until(() -> times("undone", "kept"), kept -> kept.size() == 2);
+        List<List<String>> rows = rowsOf("undone_history");
+
+        for (LocalNode server : servers) {
+            cluster.wipe(server);
+            TestCluster.copyTree(copies.resolve(server.name()), server.dataDir());
+        }
+        cluster.restart();
+
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> Long.parseLong(cluster.value(stored)) < 2 * rowsOfATime
+                        && query("minitable", "SELECT count(*) FROM undone_history")
+                                        .size()
+                                == 1);
+        assertOnlyLost(times.getLast(), "undone", rows);
+        keepAnother("undone");
+        assertThat(query("minitable", "SELECT count(*) FROM undone_history GROUP BY as_of"))
+                .containsExactly(List.of("" + 2 * rowsOfATime), List.of("" + 2 * rowsOfATime));
+    }
+
+    /** {@code rows} are those that the table's history had before. */
+    private static void assertOnlyLost(String time, String table, List<List<String>> rows) throws SQLException {
+        String history = table + "_history";
+        List<List<String>> whole =
+                rows.stream().filter(row -> !row.getFirst().equals(time)).toList();
+        List<String> kept = whole.stream().map(List::getFirst).distinct().toList();
+        awaitRows(history, whole);
+        assertThat(times(table, "lost")).containsExactly(time);
+        assertThat(times(table, "kept")).isEqualTo(kept);
+        for (String database : List.of("minitable@10pct", "minitable@auto")) {
+            assertThat(query(database, "SELECT as_of, count(*) FROM %s GROUP BY 1 ORDER BY 1".formatted(history)))
+                    .extracting(List::getFirst)
+                    .isEqualTo(kept);
+        }
+        assertThat(query("minitable", "SELECT max(as_of) FROM " + history)).containsExactly(List.of(kept.getLast()));
+        assertThat(cluster.value("SELECT sum(mismatches) > 0 FROM minitable.audit('%s')".formatted(history)))
+                .isEqualTo("t");
     }
 
     private static double rowsCopied() {

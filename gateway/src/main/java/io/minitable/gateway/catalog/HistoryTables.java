@@ -3,33 +3,27 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.catalog.BackupTables.interval;
 import static io.minitable.gateway.catalog.BackupTables.time;
 import static io.minitable.gateway.statement.Rows.row;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.minitable.control.SampleClient.Audited;
-import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.TableHistory;
 import io.minitable.query.execute.QueryContext;
-import io.minitable.query.execute.QueryResult;
 import io.minitable.query.execute.ReadSettings;
 import io.minitable.query.execute.SeenWatermark;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.scheduling.Requester;
-import io.minitable.sql.bind.Binder;
-import io.minitable.sql.bind.Parameters;
-import io.minitable.sql.function.Sql;
-import io.minitable.sql.parse.Parser;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The system tables about tables' histories. */
@@ -47,7 +41,9 @@ final class HistoryTables {
             view -> {
                 long now = view.services().cluster().clock().lowerBoundMicros();
                 List<@Nullable Object[]> rows = new ArrayList<>();
-                histories(view).forEach(table -> rows.addAll(times(table, now).values()));
+                histories(view)
+                        .forEach(table -> rows.addAll(
+                                times(table, now, statesIn(table, view)).values()));
                 return rows;
             });
 
@@ -61,6 +57,7 @@ final class HistoryTables {
      */
     static List<Audited> withCountsChecked(List<Audited> samples, Catalog.Table history, SessionView view) {
         Rate rate = KeptTimes.of(history).rate();
+        ReadSettings patient = ReadSettings.DEFAULTS.withMaxStaleness(COUNT_PATIENCE);
         return samples.stream()
                 .map(sample -> sample.rate().equals(rate)
                         ? new Audited(
@@ -68,37 +65,31 @@ final class HistoryTables {
                                 sample.by(),
                                 sample.watermark(),
                                 sample.rowsChecked(),
-                                sample.mismatches() + miscountedRows(history, view))
+                                sample.mismatches()
+                                        + miscountedRows(history, patient, view).values().stream()
+                                                .mapToLong(Long::longValue)
+                                                .sum())
                         : sample)
                 .toList();
     }
 
-    private static long miscountedRows(Catalog.Table history, SessionView view) {
-        String sql = "SELECT as_of, count(*) FROM public.%s TABLESAMPLE BERNOULLI (%s) GROUP BY 1"
-                .formatted(
-                        Sql.identifier(history.name()),
-                        KeptTimes.of(history).rate().percent().toPlainString());
-        var names = new SessionNamespace(view.services(), view.session(), view.catalog(), view.cancellation());
-        var context = new QueryContext(
-                ReadSettings.DEFAULTS.withMaxStaleness(COUNT_PATIENCE),
-                null,
-                null,
-                new SeenWatermark(),
-                Requester.UNKNOWN,
-                view.cancellation());
-        try (QueryResult result = view.services()
-                .queries()
-                .open(Binder.bindQuery(Parser.parseQuery(sql), names, Parameters.NONE), context)) {
-            Map<Long, Long> counted = new HashMap<>();
-            for (@Nullable Object[] row = result.next(); row != null; row = result.next()) {
-                counted.put(Micros.of((Instant) requireNonNull(row[0])), (Long) requireNonNull(row[1]));
-            }
-            KeptTimes kept = KeptTimes.of(
-                    view.services().cluster().catalog().table(history.id()).orElse(history));
-            kept.at(result.watermark().orElseThrow())
-                    .times()
-                    .forEach(time -> counted.merge(time.getAsOf(), -time.getRows(), Long::sum));
-            return counted.values().stream().mapToLong(Math::abs).sum();
+    private static Map<Long, Long> miscountedRows(Catalog.Table history, ReadSettings settings, SessionView view) {
+        var context =
+                new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, view.cancellation());
+        return view.services().queries().miscountedRows(history.id(), context);
+    }
+
+    /** Gives the state of a time that has been kept, by its {@code as_of}. Only the history's sample can tell whether it is still whole. */
+    private static LongFunction<String> statesIn(Catalog.Table history, SessionView view) {
+        try {
+            Set<Long> lost = KeptTimes.of(history).times().isEmpty()
+                    ? Set.of()
+                    : miscountedRows(history, ReadSettings.DEFAULTS.markingStale(), view)
+                            .keySet();
+            return asOf -> lost.contains(asOf) ? "lost" : "kept";
+        } catch (MinitableException _) {
+            view.cancellation().check();
+            return _ -> "unreadable";
         }
     }
 
@@ -117,7 +108,7 @@ final class HistoryTables {
                 KeptTimes.of(table).isStopped() ? null : time(history.getDueAt()));
     }
 
-    private static Map<Long, @Nullable Object[]> times(Catalog.Table table, long now) {
+    private static Map<Long, @Nullable Object[]> times(Catalog.Table table, long now, LongFunction<String> states) {
         KeptTimes kept = KeptTimes.of(table);
         long copying = kept.isStopped() ? 0 : kept.history().getCopy().getAsOf();
         Map<Long, @Nullable Object[]> rows = new TreeMap<>();
@@ -125,8 +116,9 @@ final class HistoryTables {
                 .filter(due -> kept.periodOf(due) != kept.periodOf(copying))
                 .forEach(due -> rows.put(due, row(table.name(), time(due), "missed", null)));
         kept.times()
-                .forEach(each ->
-                        rows.put(each.getAsOf(), row(table.name(), time(each.getAsOf()), "kept", each.getRows())));
+                .forEach(each -> rows.put(
+                        each.getAsOf(),
+                        row(table.name(), time(each.getAsOf()), states.apply(each.getAsOf()), each.getRows())));
         if (copying != 0) {
             rows.put(copying, row(table.name(), time(copying), "copying", null));
         }

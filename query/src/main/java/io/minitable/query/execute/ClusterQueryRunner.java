@@ -41,6 +41,7 @@ import java.util.Optional;
 public final class ClusterQueryRunner implements QueryRunner {
     private final Panels panels;
     private final QueryServices services;
+    private final HistoryCounts histories;
 
     /** Starts an engine that spills to the directory. */
     public ClusterQueryRunner(Environment environment, Cluster cluster, MinitableClient client, Path directory) {
@@ -76,6 +77,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                 new PlanRunner(environment, engines, samples, source, watermarks),
                 new VainLookups(),
                 QueryRun.Meters.in(meters));
+        this.histories = new HistoryCounts(cluster::catalog, this::answer);
         PanelRehearsal.beginIfWorthIt(
                 environment, watermarks, this, services.meters().panelTime()::count);
     }
@@ -87,7 +89,12 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
-        return HistoryRead.answer(bound, context, services.cluster()::catalog, this::answer);
+        return HistoryRead.answer(bound, context, services.cluster()::catalog, histories, this::answer);
+    }
+
+    @Override
+    public Map<Long, Long> miscountedRows(long historyId, QueryContext context) {
+        return histories.miscounted(historyId, context);
     }
 
     private Answer answer(BoundQuery bound, QueryContext context) {
@@ -135,7 +142,8 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
-        return HistoryRead.of(bound, context, services.cluster().catalog()).apply(this::explainKept);
+        return HistoryRead.of(bound, context, services.cluster().catalog(), histories)
+                .apply(this::explainKept);
     }
 
     private List<String> explainKept(BoundQuery bound, QueryContext context) {

@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
@@ -22,7 +23,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -68,30 +71,46 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
                 "SET minitable.sample to its rate, which minitable.histories shows. TABLESAMPLE gives its own rows.");
     }
 
-    /** The catalog is as new as the answer's watermark only once that has been read. If it then tells of other times, the query starts over. */
+    /**
+     * The catalog is as new as the answer's watermark only once that has been read, and only then can it be known which times were whole
+     * there. If those are not the ones that were read, the query starts over.
+     */
     static Answer answer(
             BoundQuery query,
             QueryContext context,
             Supplier<Catalog> catalog,
+            HistoryCounts counts,
             BiFunction<BoundQuery, QueryContext, Answer> runner) {
-        long expected = context.fixedWatermark().orElse(Long.MAX_VALUE);
+        HistoryRead read = of(query, context, catalog.get(), counts);
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            HistoryRead read = of(query, context, catalog.get(), expected);
             Answer answer = read.apply(runner);
-            if (answer.watermark().stream().allMatch(watermark -> read.holdsAt(watermark, catalog.get()))) {
+            if (read.spans.isEmpty() || answer.watermark().isEmpty()) {
                 return answer;
             }
-            expected = answer.watermark().orElseThrow();
+            long watermark = answer.watermark().getAsLong();
+            Map<Long, Set<Long>> lost;
+            try {
+                lost = Maps.toMap(read.spans.keySet(), id -> counts.lostAt(id, watermark, context));
+            } catch (RuntimeException | Error failure) {
+                answer.close();
+                throw failure;
+            }
+            if (read.holdsAt(watermark, catalog.get(), lost)) {
+                return answer;
+            }
             answer.close();
+            read = of(query, context, catalog.get(), watermark, id -> requireNonNull(lost.get(id)));
         }
         throw SqlState.OVERLOADED.error("a history kept changing while it was read", "Try again.");
     }
 
-    static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog) {
-        return of(query, context, catalog, context.fixedWatermark().orElse(Long.MAX_VALUE));
+    static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog, HistoryCounts counts) {
+        return of(query, context, catalog, context.fixedWatermark().orElse(Long.MAX_VALUE), counts::lastLost);
     }
 
-    private static HistoryRead of(BoundQuery query, QueryContext context, Catalog catalog, long watermark) {
+    /** {@code lost} gives the times to leave out, by a history's id. */
+    private static HistoryRead of(
+            BoundQuery query, QueryContext context, Catalog catalog, long watermark, LongFunction<Set<Long>> lost) {
         List<Scan> scans = Trees.scans(query.relation());
         for (Table.Stored table : Origins.storedTables(scans)) {
             // Such a scan would read the tablets, with the parts of times that they hold, as all the rows.
@@ -111,7 +130,7 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
         for (Scan scan : scans) {
             if (scan.isOfHistory()) {
                 KeptTimes times = timesOf(scan, catalog);
-                spans.put(idOf(scan), times.at(watermark));
+                spans.put(idOf(scan), times.at(watermark).without(lost.apply(idOf(scan))));
                 // One who accepts stale answers gets the times of a watermark that is stuck, in a second attempt.
                 if (watermark == Long.MAX_VALUE
                         && !settings.markStale()
@@ -141,10 +160,13 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
         return step.apply(query, context);
     }
 
-    private boolean holdsAt(long watermark, Catalog catalog) {
+    private boolean holdsAt(long watermark, Catalog catalog, Map<Long, Set<Long>> lost) {
         return spans.entrySet().stream()
                 .allMatch(span -> catalog.table(span.getKey()).stream()
-                        .allMatch(table -> KeptTimes.of(table).at(watermark).equals(span.getValue())));
+                        .allMatch(table -> KeptTimes.of(table)
+                                .at(watermark)
+                                .without(requireNonNull(lost.get(table.id())))
+                                .equals(span.getValue())));
     }
 
     private static Scalar within(Scalar asOf, KeptTimes.Span span) {

@@ -104,6 +104,15 @@ public record ReadSettings(
         return new ReadSettings(sample, most, markStale, minWatermark, readAt, allowLargeScans, auto);
     }
 
+    public ReadSettings markingStale() {
+        return new ReadSettings(sample, maxStaleness, true, minWatermark, readAt, allowLargeScans, auto);
+    }
+
+    ReadSettings readingAt(long watermark) {
+        return new ReadSettings(
+                sample, maxStaleness, markStale, minWatermark, OptionalLong.of(watermark), allowLargeScans, auto);
+    }
+
     public ReadSettings withMinWatermark(long minimum) {
         return new ReadSettings(
                 sample, maxStaleness, markStale, OptionalLong.of(minimum), readAt, allowLargeScans, auto);

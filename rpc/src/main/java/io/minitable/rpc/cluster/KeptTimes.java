@@ -1,5 +1,7 @@
 package io.minitable.rpc.cluster;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
@@ -9,7 +11,13 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.TableHistory;
 import io.minitable.protocol.TableHistory.Time;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /**
@@ -37,6 +45,39 @@ public record KeptTimes(TableHistory history) {
 
         public long last() {
             return times.isEmpty() ? 0 : times.getLast().getAsOf();
+        }
+
+        public boolean includes(long asOf) {
+            int place = Collections.binarySearch(Lists.transform(gaps, Gap::after), asOf - 1);
+            int before = place >= 0 ? place : -place - 2;
+            return first() <= asOf && asOf <= last() && (before < 0 || gaps.get(before).before <= asOf);
+        }
+
+        /** Given the rows that the table has for each {@code as_of}, by how many those that it includes are off, if they are. */
+        public Map<Long, Long> miscounted(Map<Long, Long> rowsByTime) {
+            Map<Long, Long> surplus = new HashMap<>(Maps.filterKeys(rowsByTime, this::includes));
+            times.forEach(time -> surplus.merge(time.getAsOf(), -time.getRows(), Long::sum));
+            surplus.values().removeIf(rows -> rows == 0);
+            surplus.replaceAll((_, rows) -> Math.abs(rows));
+            return surplus;
+        }
+
+        /** What is left of these times lies in gaps, as an abandoned copy does. */
+        public Span without(Set<Long> lost) {
+            NavigableSet<Long> sorted = new TreeSet<>(lost);
+            List<Time> whole = new ArrayList<>();
+            for (Time time : times) {
+                if (!lost.contains(time.getAsOf())) {
+                    boolean followsLost = !whole.isEmpty()
+                            && !sorted.subSet(whole.getLast().getAsOf(), time.getAsOf())
+                                    .isEmpty();
+                    whole.add(
+                            followsLost
+                                    ? time.toBuilder().setFollowsAbandoned(true).build()
+                                    : time);
+                }
+            }
+            return new Span(whole, gapsAmong(whole));
         }
     }
 
@@ -84,7 +125,7 @@ public record KeptTimes(TableHistory history) {
                         : history.getTimesList().getLast().getAsOf());
     }
 
-    /** The rows that a read at this watermark counts. They are whole there. Later changes leave it equal. */
+    /** The rows that a read at this watermark counts. They are whole there, unless its tablets have lost writes. Later changes leave it equal. */
     public Span at(long watermark) {
         List<Time> seen = history.getTimesList().stream()
                 .filter(time ->
