@@ -1,5 +1,7 @@
 package io.minitable.workload.corpus;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Doubles;
 import io.minitable.workload.corpus.Evidence.Answer;
 import java.sql.Connection;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public interface Judge {
     /** Sums of floating-point numbers depend on their order, and PostgreSQL adds those of type real in that type. */
     double TOLERANCE = 1e-6;
+
+    Pattern ARRAY_OF_NUMBERS = Pattern.compile("\\{[-+.,e\\d]+}");
 
     /** Empty if no exact query gives this answer. */
     Optional<String> queryFor(Answer answer);
@@ -58,10 +63,18 @@ public interface Judge {
                 .findFirst();
     }
 
-    /** Whole numbers must be equal to the last digit. */
-    private static boolean same(@Nullable String actual, @Nullable String expected) {
+    /** Whole numbers must be equal to the last digit. The elements of an array of numbers are compared as cells are. */
+    static boolean same(@Nullable String actual, @Nullable String expected) {
         if (actual == null || expected == null || actual.equals(expected)) {
             return Objects.equals(actual, expected);
+        }
+        if (ARRAY_OF_NUMBERS.matcher(actual).matches()
+                && ARRAY_OF_NUMBERS.matcher(expected).matches()) {
+            List<String> ourElements = elements(actual);
+            List<String> theirElements = elements(expected);
+            return ourElements.size() == theirElements.size()
+                    && Streams.zip(ourElements.stream(), theirElements.stream(), Judge::same)
+                            .allMatch(equal -> equal);
         }
         Double ours = Doubles.tryParse(actual);
         Double theirs = Doubles.tryParse(expected);
@@ -69,5 +82,9 @@ public interface Judge {
                 && theirs != null
                 && (actual + expected).contains(".")
                 && Math.abs(ours - theirs) <= TOLERANCE * Math.abs(theirs);
+    }
+
+    private static List<String> elements(String array) {
+        return Splitter.on(',').splitToList(array.substring(1, array.length() - 1));
     }
 }
