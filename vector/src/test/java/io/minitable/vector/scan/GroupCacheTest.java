@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class GroupCacheTest {
     private static final int MEGABYTE = 1 << 20;
 
-    private final GroupCache cache = new GroupCache(16 * MEGABYTE);
+    private final GroupCache cache = new GroupCache(16 * MEGABYTE, Ticker.systemTicker());
     private final ShardView view =
             new RandomTable(new Random(1), 0).insert(1).shard.view();
 
