@@ -20,6 +20,7 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.KeptLimits;
 import io.minitable.rpc.cluster.KeptTimes;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,24 @@ class HistoryChangesTest {
                 .setKeepMicros(200);
         assertThat(change(CatalogChange.newBuilder().setCreateTable(source), 150))
                 .isEmpty();
+    }
+
+    @Test
+    void aTimeWhoseRowsDoNotAddUpBecomesAGap() {
+        TableHistory.Builder record = TableHistory.newBuilder();
+        for (long asOf : List.of(100L, 200L, 300L, 400L)) {
+            record.addTimesBuilder().setAsOf(asOf).setRows(10).setFollowsAbandoned(asOf == 200);
+        }
+        KeptTimes.Span span = new KeptTimes(record.build()).at(0);
+
+        // An expired time, an abandoned copy and one that is under way have rows too.
+        Map<Long, Long> miscounted =
+                span.miscounted(Map.of(50L, 4L, 100L, 10L, 150L, 3L, 200L, 7L, 300L, 10L, 500L, 1L));
+
+        assertThat(miscounted).isEqualTo(Map.of(200L, 3L, 400L, 10L));
+        KeptTimes.Span whole = span.without(miscounted.keySet());
+        assertThat(whole.times()).extracting(Time::getAsOf).containsExactly(100L, 300L);
+        assertThat(whole.gaps()).containsExactly(new KeptTimes.Gap(100, 300));
     }
 
     @Test

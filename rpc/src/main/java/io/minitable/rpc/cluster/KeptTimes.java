@@ -1,7 +1,5 @@
 package io.minitable.rpc.cluster;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
@@ -11,12 +9,12 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.TableHistory;
 import io.minitable.protocol.TableHistory.Time;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
@@ -47,15 +45,11 @@ public record KeptTimes(TableHistory history) {
             return times.isEmpty() ? 0 : times.getLast().getAsOf();
         }
 
-        public boolean includes(long asOf) {
-            int place = Collections.binarySearch(Lists.transform(gaps, Gap::after), asOf - 1);
-            int before = place >= 0 ? place : -place - 2;
-            return first() <= asOf && asOf <= last() && (before < 0 || gaps.get(before).before <= asOf);
-        }
-
-        /** Given the rows that the table has for each {@code as_of}, by how many those that it includes are off, if they are. */
+        /** Given the rows that the table has for each {@code as_of}, by how many those in this span are off, if they are. */
         public Map<Long, Long> miscounted(Map<Long, Long> rowsByTime) {
-            Map<Long, Long> surplus = new HashMap<>(Maps.filterKeys(rowsByTime, this::includes));
+            NavigableMap<Long, Long> surplus = new TreeMap<>(rowsByTime).subMap(first(), true, last(), true);
+            gaps.forEach(
+                    gap -> surplus.subMap(gap.after, false, gap.before, false).clear());
             times.forEach(time -> surplus.merge(time.getAsOf(), -time.getRows(), Long::sum));
             surplus.values().removeIf(rows -> rows == 0);
             surplus.replaceAll((_, rows) -> Math.abs(rows));
