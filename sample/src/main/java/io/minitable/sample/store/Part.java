@@ -45,6 +45,7 @@ final class Part {
     }
 
     Part foldedAt(long cut) {
+        block().expectNoReadBefore(cut);
         return new Part(stored, visibility.foldedAt(cut), alive);
     }
 

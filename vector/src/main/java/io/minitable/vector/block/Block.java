@@ -70,7 +70,12 @@ public final class Block {
     private final Key lastKey;
     private final List<Integer> dictionaryNumbers;
     private final AtomicReferenceArray<@Nullable BlockColumn> columns;
-    private final Map<RowDigests.Column, BlockDigest> digests = new ConcurrentHashMap<>();
+    private final long firstCommit;
+    private final long lastCommit;
+    private final Key firstKey;
+    private final BlockDigests digests;
+    private final Map<Long, BlockDigests> digestsByLastHash = new ConcurrentHashMap<>();
+    private volatile @Nullable CommitOrder commitOrder;
     private volatile boolean isDigested;
 
     /** Reads and checks the footer. A column is checked when it is used. */
@@ -87,6 +92,10 @@ public final class Block {
                 .filter(number -> number != 0)
                 .toList();
         this.columns = new AtomicReferenceArray<>(storedColumns() - HASH);
+        this.firstCommit = footer.getFirstCommit();
+        this.lastCommit = footer.getLastCommit();
+        this.firstKey = fences.getFirst();
+        this.digests = new BlockDigests(this, RowDigests.Column.ALL_HASHES, KeyRange.ALL);
     }
 
     private static BlockFooter readFooter(MemorySegment bytes, ShardColumns shard) {
@@ -203,8 +212,28 @@ public final class Block {
         return (IntegerColumn) column(KEY_HASH);
     }
 
-    BlockDigest digest(RowDigests.Column column) {
-        return digests.computeIfAbsent(column, _ -> new BlockDigest(this, column, KeyRange.ALL));
+    /** Of its rows up to an unsigned hash. */
+    BlockDigests digests(long lastHash) {
+        return lastHash == RowDigests.Column.ALL_HASHES
+                ? digests
+                : digestsByLastHash.computeIfAbsent(lastHash, _ -> new BlockDigests(this, lastHash, KeyRange.ALL));
+    }
+
+    /** It is made for the first read at a timestamp between two of the block's commits. */
+    CommitOrder commitOrder() {
+        CommitOrder order = commitOrder;
+        if (order == null) {
+            order = new CommitOrder(commits());
+            commitOrder = order;
+        }
+        return order;
+    }
+
+    /** Frees what only the reads before a timestamp need. */
+    public void expectNoReadBefore(long timestamp) {
+        if (lastCommit <= timestamp) {
+            commitOrder = null;
+        }
     }
 
     boolean isDigested() {
@@ -221,11 +250,11 @@ public final class Block {
 
     /** The lowest commit timestamp. */
     public long firstCommit() {
-        return footer.getFirstCommit();
+        return firstCommit;
     }
 
     public long lastCommit() {
-        return footer.getLastCommit();
+        return lastCommit;
     }
 
     /** Its size in kilobytes before encoding, with each row's rounded up. */
@@ -234,7 +263,7 @@ public final class Block {
     }
 
     public Key firstKey() {
-        return fences.getFirst();
+        return firstKey;
     }
 
     public Key lastKey() {
@@ -250,6 +279,20 @@ public final class Block {
     public boolean mayHold(KeyRange keys) {
         return keys.start().compareTo(lastKey) <= 0
                 && (!keys.hasEnd() || firstKey().compareTo(keys.end()) < 0);
+    }
+
+    boolean isWithin(KeyRange keys) {
+        return keys.start().compareTo(firstKey) <= 0 && (!keys.hasEnd() || lastKey.compareTo(keys.end()) < 0);
+    }
+
+    /** Clears the rows in a bitmap that were not committed after {@code from} and up to {@code to}. The two ranges must overlap. */
+    void keepCommits(long[] bitmap, long from, long to) {
+        if (firstCommit <= from) {
+            commitOrder().clearUpTo(from, bitmap);
+        }
+        if (lastCommit > to) {
+            commitOrder().clearAfter(to, bitmap);
+        }
     }
 
     /** One thread's reader of the rows' keys. */

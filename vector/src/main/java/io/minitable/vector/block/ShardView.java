@@ -168,9 +168,7 @@ public final class ShardView implements AutoCloseable {
     /** Leaves the rows that have these keys, a hash in scope, and a commit after {@code from} and up to {@code to}. */
     private long[] inScope(long[] rows, BandBlocks band, Block block, KeyRange keys, long from, long to) {
         block.keepKeys(rows, keys);
-        if (block.firstCommit() <= from || block.lastCommit() > to) {
-            keep(rows, block.commits(), commit -> from < commit && commit <= to);
-        }
+        block.keepCommits(rows, from, to);
         if (cutsHashesOf(band)) {
             keep(rows, block.hashes(), hash -> Long.compareUnsigned(hash, scope.lastHash) <= 0);
         }

@@ -128,13 +128,48 @@ public final class Visibility {
         return kept == other.kept;
     }
 
-    /** Adds up the values of the deaths that are after a timestamp, or not among the first so many. */
-    long sumOverDeathsAfter(long timestamp, int first, long[] values) {
-        long sum = 0;
-        for (int death = deathCount - 1; death >= first || mayFollow(death, timestamp); death--) {
-            sum += death >= first || deathTimes[death] > timestamp ? values[death] : 0;
+    /** It equals another's just if the two {@linkplain #keepsTheSameAs keep the same}. */
+    Object keptIdentity() {
+        return kept;
+    }
+
+    /** As it was before its first death. */
+    Visibility withoutDeaths() {
+        return new Visibility(kept, keptCount, new char[0], new long[0], 0, Long.MIN_VALUE, 0);
+    }
+
+    /** Some deaths by their numbers: the first so many, and a few that came out of order. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Deaths(int leading, int[] others) {
+        private static final int[] NONE = {};
+    }
+
+    Deaths deathsUpTo(long timestamp) {
+        if (latestDeath <= timestamp) {
+            return new Deaths(deathCount, Deaths.NONE);
         }
-        return sum;
+        // The search passes only a death that is so early that all those before it are early enough too.
+        int leading = 0;
+        for (int end = deathCount; leading < end; ) {
+            int middle = (leading + end) >>> 1;
+            if (deathTimes[middle] + disorder <= timestamp) {
+                leading = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        while (deathTimes[leading] <= timestamp) {
+            leading++;
+        }
+        int[] others = Deaths.NONE;
+        int count = 0;
+        for (int death = leading; death < deathCount && deathTimes[death] - disorder <= timestamp; death++) {
+            if (deathTimes[death] <= timestamp) {
+                others = Heap.ensureCapacity(others, count + 1, count);
+                others[count++] = death;
+            }
+        }
+        return new Deaths(leading, count == others.length ? others : Heap.copyOf(others, count));
     }
 
     /** Whether this death, or one before it, can be after a timestamp. */

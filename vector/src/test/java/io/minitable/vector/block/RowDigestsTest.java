@@ -20,8 +20,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowDigestsTest {
     private static final TableSchema SCHEMA = TableSchema.of(
@@ -35,6 +39,11 @@ class RowDigestsTest {
     private final RowDigests digests = new RowDigests(1 << 20);
 
     private static Block blockOf(int rowCount, LongFunction<BigDecimal> wide, boolean isPlain) {
+        return blockOf(rowCount, wide, isPlain, id -> 1 + id % 5);
+    }
+
+    private static Block blockOf(
+            int rowCount, LongFunction<BigDecimal> wide, boolean isPlain, LongUnaryOperator commits) {
         var columns = new ShardColumns(SCHEMA, Memory.HEAP, SqlState.UNAVAILABLE::error);
         columns.dictionaries().restore(new Dictionaries.State(List.of(), isPlain ? Set.of(1) : Set.of()));
         List<StoredRow> rows = LongStream.range(0, rowCount)
@@ -44,7 +53,7 @@ class RowDigestsTest {
                     return StoredRow.newBuilder()
                             .setKey(SCHEMA.keyOf(row).toByteString())
                             .setValue(SCHEMA.encode(row))
-                            .setCommitTimestamp(1 + id % 5)
+                            .setCommitTimestamp(commits.applyAsLong(id))
                             .build();
                 })
                 .toList();
@@ -88,9 +97,49 @@ class RowDigestsTest {
             long expected = view.slices().stream()
                     .map(slice -> CellHashes.of(
                             block, new RowDigests.Column(1, RowDigests.Column.ALL_HASHES), Bitmaps.rows(slice.rows())))
-                    .mapToLong(BlockDigest::sumOf)
+                    .mapToLong(BlockDigests::sumOf)
                     .sum();
             assertThat(digests.of(view, List.of(1), at, Workers.ALONE)).isEqualTo(expected);
+        }
+    }
+
+    /** Rows die in no order, some are hidden as by a snapshot, and the timestamps fall among the commits. */
+    @ParameterizedTest
+    @ValueSource(longs = {3, 1_000, 60_000_000, Long.MAX_VALUE / 4})
+    void aBlockThatWasWrittenAroundATimestampHasTheRowsAndTheDigestOfThen(long span) {
+        var random = new SplittableRandom(span);
+        long[] commits = random.longs(ROWS, 1, 1 + span).toArray();
+        long[] deaths = new long[ROWS];
+        Arrays.fill(deaths, Long.MAX_VALUE);
+        Block block = blockOf(ROWS, BigDecimal::valueOf, false, id -> commits[(int) id]);
+        Visibility visibility = Visibility.of(Bitmaps.all(ROWS));
+        for (int step = 0; step < 60; step++) {
+            for (int row = step; row < ROWS; row += 700) {
+                deaths[row] = commits[row] + random.nextLong(1, span);
+                visibility = visibility.withDeath(row, deaths[row]);
+            }
+            if (step % 20 == 19) {
+                long[] hidden = Bitmaps.none(ROWS);
+                for (int row = 100 + step; row < ROWS; row += 700) {
+                    Bitmaps.set(hidden, row);
+                    deaths[row] = 0;
+                }
+                visibility = visibility.without(hidden);
+            }
+            long at = commits[random.nextInt(ROWS)] - random.nextInt(2);
+            int end = step % 2 == 0 ? ROWS : 9_000;
+            int[] visible = IntStream.range(0, end)
+                    .filter(row -> commits[row] <= at && at < deaths[row])
+                    .toArray();
+            ShardView view = viewOf(block, visibility, new KeyRange(keyOf(0), keyOf(end)), HashBand.ALL.last(), at);
+
+            assertThat(view.slices().stream()
+                            .flatMapToInt(slice -> IntStream.of(Bitmaps.rows(slice.rows())))
+                            .toArray())
+                    .isEqualTo(visible);
+            assertThat(digests.of(view, List.of(1), at, Workers.ALONE))
+                    .isEqualTo(BlockDigests.sumOf(
+                            CellHashes.of(block, new RowDigests.Column(1, RowDigests.Column.ALL_HASHES), visible)));
         }
     }
 
