@@ -18,7 +18,8 @@ Only the last was built. The shares are by arithmetic, for 3,000 panels a minute
 | **Each layer has a short life, and builds a successor in the background** | No message changes. The limits are 25, 25 and 10 minutes, which add up to the hour. |
 
 A result is renewed after 10 to 20 minutes, at random, so those of one restart do not come due together. The successor is built without the result's lock and swapped in.
-If that has not happened five minutes later, the next query builds it. A side is simply read again, since all panels share it, and the same content gets the same name.
+A gateway's renewal may have shards scan. At first it might not, and a replica that had lost its groups would have declined it.
+If no renewal has succeeded five minutes later, the next query builds it. A side is simply read again, since all panels share it, and the same content gets the same name.
 A final step's dataflow is keyed by the lineages of its inputs, and so ends with them.
 
 ## Tests

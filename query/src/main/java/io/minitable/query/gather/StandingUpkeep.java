@@ -43,28 +43,29 @@ public final class StandingUpkeep {
         this.retention = Duration.of(Retention.micros(environment.settings()), ChronoUnit.MICROS);
     }
 
+    /**
+     * With two minutes of retention, a round starts every 20 s and takes the results that are over 80 s old. Those may not scan, since they may
+     * never be asked for again. A renewal may, or else a panel soon would. It has its own thread, so that no idle result lapses meanwhile.
+     */
     public void start() {
-        Worker worker = environment.newBackgroundWorker("standing-upkeep", 1);
-        environment.loop().execute(() -> schedule(worker));
-    }
-
-    /** With two minutes of retention, a round starts every 20 s and takes the results that are over 80 s old. */
-    private void schedule(Worker worker) {
-        environment.loop().schedule(retention.dividedBy(6), () -> {
-            var _ = worker.run(this::runRound).whenComplete((_, _) -> schedule(worker));
+        Worker worker = environment.newBackgroundWorker("standing-upkeep", 2);
+        Range<Duration> ages = Range.closed(retention.dividedBy(3).multipliedBy(2), retention);
+        environment.loop().execute(() -> {
+            repeat(worker, () -> standing.keepUp(ages, read -> latestShards(read, false)));
+            repeat(worker, () -> standing.renewAging(read -> latestShards(read, true)));
         });
     }
 
-    private void runRound() {
-        standing.keepUp(Range.closed(retention.dividedBy(3).multipliedBy(2), retention), this::latestShards);
-        standing.renewAging(this::latestShards);
+    private void repeat(Worker worker, Runnable round) {
+        environment.loop().schedule(retention.dividedBy(6), () -> {
+            var _ = worker.run(round::run).whenComplete((_, _) -> repeat(worker, round));
+        });
     }
 
-    /** They may not scan, since nobody waits for the result. */
-    private Shards latestShards(Read.Partial read) {
+    private Shards latestShards(Read.Partial read, boolean mayScan) {
         long tableId = read.table().id();
         WatermarkReading reading = Futures.await(watermarks.read(List.of(tableId), PATIENCE));
-        var work = new ShardWork(new ShardWork.Terms(false, Duration.ZERO, Duration.ZERO), new AtomicBoolean());
+        var work = new ShardWork(new ShardWork.Terms(mayScan, Duration.ZERO, Duration.ZERO), new AtomicBoolean());
         return fetcher.shards(
                 new SampleView(
                         reading,
