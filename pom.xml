@@ -39,6 +39,8 @@
 
   <properties>
     <test.heap>2g</test.heap>
+    <!-- More options for the JVMs that run tests. -->
+    <test.options/>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- The compiler stops at the first class with a warning. To see them all at once, pass -Dwarnings=-g. -->
@@ -433,10 +435,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</argLine>
+          <argLine>-Xmx${test.heap} ${test.options} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</argLine>
           <!-- Tests start nodes with their own class path, so it has to be a plain one. -->
           <useManifestOnlyJar>false</useManifestOnlyJar>
-          <!-- The longest tests, in acceptance.control, then start first. -->
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <minitable.root>${maven.multiModuleProjectDirectory}</minitable.root>

@@ -178,6 +178,7 @@ specification that it was built to. None of them is in this repository.
 - [Runs on many machines](real-machines.md)
 - [Twenty shards of real size](twenty-shards.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The time of the tests](time-of-the-tests.md)
 - [Twenty shards on one machine](twenty-shards-on-one-machine.md)
 - [The collector of sample servers and gateways](collectors.md)
 - [A thousand tablet servers](a-thousand-servers.md)

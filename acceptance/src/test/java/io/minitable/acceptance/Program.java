@@ -3,6 +3,7 @@ package io.minitable.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.lab.LabMain;
+import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
         if (arguments.length > 0 && arguments[0].matches("node|bench-panels")) {
             command.add("--add-modules=jdk.incubator.vector");
         }
+        command.addAll(LocalNode.javaOptionsOfEnvironment());
         command.addAll(javaOptions);
         command.add(LabMain.class.getName());
         command.addAll(List.of(arguments));

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A backup is of one timestamp, whatever happens to the cluster while it is written. */
+@UnderLoad
 class BackupUnderLoadTest {
     @TempDir
     private static Path folder;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.sql.PreparedStatement;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many sessions, or large rows, against the heaps of a local cluster. After each, every node lives and has its memory back. */
+@UnderLoad
 class CrowdsTest {
     private static TestCluster cluster;
 

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.RecordedLoad;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.node.Commands;
 import io.minitable.workload.check.Checker;
 import io.minitable.workload.check.Verdict;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@UnderLoad
 class MainJobTest {
     @Test
     void everyDashboardAnswerIsExactUnderChurn(@TempDir Path history) throws IOException, SQLException {

@@ -3,6 +3,7 @@ package io.minitable.acceptance.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.client.MinitableClient;
 import io.minitable.node.local.LocalNode;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  * <p>{@code -Dminitable.seed} picks the faults and the clients' choices, though not their timing. Each of
  * {@code -Dminitable.rounds} has every kind of fault once.
  */
+@UnderLoad
 class PromisesTest {
     private static final long SEED = Long.getLong("minitable.seed", 1);
     private static final int ROUNDS = Integer.getInteger("minitable.rounds", 1);

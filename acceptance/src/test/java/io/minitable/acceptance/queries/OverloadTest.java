@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.sql.Connection;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
+@UnderLoad
 class OverloadTest {
     private static final int ROWS = 30_000;
     private static final int SORTED_ROWS = 20_000;

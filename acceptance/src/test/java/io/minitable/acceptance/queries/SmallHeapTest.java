@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Futures;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
  *
  * <p>Spilling can take minutes, so a statement is cancelled after a while, and must then let go of its memory. {@code -Dheap.seconds=0} lets all end.
  */
+@UnderLoad
 class SmallHeapTest {
     private static final long SEED = Long.getLong("heap.seed", 1);
     private static final int SESSIONS = Integer.getInteger("heap.sessions", 3);

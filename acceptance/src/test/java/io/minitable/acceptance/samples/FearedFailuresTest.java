@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.RecordedLoad;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import io.minitable.workload.check.Verdict;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
+@UnderLoad
 class FearedFailuresTest {
     private static final boolean FULL = "full".equals(System.getProperty("minitable.size"));
     private static final int ROWS = FULL ? 1_000_000 : 20_000;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.MinitableException;
 import io.minitable.node.RoleName;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code minitable.keep_history}, as an analyst and an operator use it. */
+@UnderLoad
 class TableHistoryTest {
     @TempDir
     static Path backups;

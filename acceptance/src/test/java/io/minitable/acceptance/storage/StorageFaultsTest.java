@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.acceptance.UnderLoad;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** What tablet servers do about bad files, full disks, floods and dropped tables, as a client sees it. */
+@UnderLoad
 class StorageFaultsTest {
     private static final int ROWS = 20_000;
     private static final int ROW_BYTES = 500;

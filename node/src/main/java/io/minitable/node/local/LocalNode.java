@@ -174,6 +174,14 @@ public final class LocalNode {
         }
     }
 
+    /** Those in {@link #JAVA_OPTIONS_VARIABLE}. */
+    public static List<String> javaOptionsOfEnvironment() {
+        return Arrays.stream(
+                        System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").split(" "))
+                .filter(option -> !option.isEmpty())
+                .toList();
+    }
+
     private List<String> commandLine(List<String> javaOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -190,9 +198,7 @@ public final class LocalNode {
             command.addAll(jvmOptions("tablet"));
         }
         command.add("-Djava.io.tmpdir=" + runDir());
-        Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").split(" "))
-                .filter(option -> !option.isEmpty())
-                .forEach(command::add);
+        command.addAll(javaOptionsOfEnvironment());
         command.addAll(javaOptions);
         command.addAll(List.of(
                 NodeCommand.class.getName(),

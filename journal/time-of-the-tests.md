@@ -1,0 +1,47 @@
+# The time of the tests
+
+**The problem.** `.ci/run` may take 40 minutes on 32 cores, and took 55 to 68. The installers ran for 3 minutes, the build and the unit tests
+until minute 11, and `lab` until 17. Only then did `acceptance` begin, five classes at a time, for more than 35 minutes.
+
+**Where the CPU goes.** A test's cluster is ten nodes and four or five DuckDB workers, each a JVM. Starting one for three small tests (`JdbcTest`) took
+106 CPU-seconds, of which the optimizing compiler (C2) had 28. Its cost is larger than that, since the code that gathers its profiles is slower too.
+A cluster with samples then uses more than a core for as long as it runs. The logs of a start show no fixed wait that could be cut.
+
+## Options for the nodes
+
+These are CPU-seconds of the whole tree of processes, on 8 cores of their own at 91271f74. The machine's other cores were overloaded, and the same run varied by
+a quarter, so small differences say nothing.
+
+| test, one run each, the last three side by side | the product's options | `-XX:TieredStopAtLevel=1` |
+| --- | --- | --- |
+| `JdbcTest` | 106 | 59, and 75 in a later run |
+| `CrowdsTest.manyLookUpLargeRows` | 247, in 148 s | 159, in 97 s |
+| `OperationsTest.aLoadedTableMerges…` | 535, in 157 s | 254, in 92 s |
+| `SameAsPostgresTest.expressionsHave…` | 428, in 196 s | 321, in 158 s |
+
+The slow Vector API was feared, but no test's sample is large enough for it to matter. Each further option was added to that one, in two rounds of `KeylessTablesTest`:
+
+| option | first | second | taken |
+| --- | --- | --- | --- |
+| none | 78 | 102 | |
+| `-XX:ActiveProcessorCount=32`, for 8 | 69 | 99 | No. Threads that are sized for a large machine cost nothing, so capping them would gain nothing. |
+| `-XX:+UseTransparentHugePages` | 78 | 105 | No. |
+| `-XX:+UseSerialGC` | 67 | 87 | No. The tests of memory would run on a collector that the product avoids. |
+| a static archive of 13,784 classes and lambdas, for nodes only | 60 | 97 | No. It needs a training run, 22 s to dump, and jars first on the class path. |
+
+The AOT cache was not tried. The workers take about 11 of a start's 60 seconds, and keep their options.
+
+## What was chosen
+
+- The installers run beside the build, which is the longer of the two. So they stay in series, and need not share the locks of apt and micromamba.
+- The tests run in four parts, side by side: `units`, `lab`, `load` and `acceptance`. Each is a Maven of its own, since one reactor makes a module wait for the tests of all
+  that it depends on. They call `jar:jar surefire:test` and no phase, so they rewrite nothing that another reads.
+- `load` is the classes marked `@UnderLoad`: the main job, the promises, and the crowds and floods. Their nodes keep the product's options. They are long, and most come late in the alphabet.
+  Surefire has no order by a list, so a part of their own is also how they start first.
+- The nodes, commands and test JVMs of the other classes have no C2. That includes five classes of faults and operations with a light workload, which restart their nodes often.
+
+## Two flaky tests
+
+- `IdleResultsTest` gives a worker 3 s to fill a spool, and missed that once at a load average of 100. The test is unchanged. The unit tests now have a higher priority than the other parts.
+- `PromisesTest` once had four nodes stopped by a signal that it does not send. **No cause was found.** The harness signals a process only if its arguments hold the node's data folder, which is
+  a fresh temporary one, and nothing in the repository signals by name or by port. Other work shared that machine.
