@@ -43,6 +43,7 @@ public record TailScan(Scan scan, Set<Variable> columns, Variable weight) {
         known.stream()
                 .map(findings.tails()::get)
                 .flatMap(tail -> tail.omitted().stream())
+                .filter(position -> position < sample.columns().size())
                 .forEach(position -> columns.remove(sample.columns().get(position)));
         var table = new Table.Virtual(
                 "the tail of " + sample.table().name(),

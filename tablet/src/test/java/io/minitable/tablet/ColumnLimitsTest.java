@@ -2,97 +2,31 @@ package io.minitable.tablet;
 
 import static io.minitable.tablet.Requests.TABLE;
 import static io.minitable.tablet.Requests.delete;
-import static io.minitable.tablet.Requests.mutation;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
 import io.minitable.core.Micros;
-import io.minitable.core.TableSchema;
 import io.minitable.core.ValueRange;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
-import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TailRow;
 import io.minitable.protocol.TailsReply;
-import io.minitable.protocol.TailsRequest;
-import io.minitable.rpc.Messages;
-import io.minitable.rpc.TailRows;
-import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.VirtualServers.Server;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What tablet servers report of a column's extremes holds at every timestamp for which they say that it does. */
-class ColumnLimitsTest {
-    private static final TableSchema SCHEMA = TableSchema.of(
-            List.of(
-                    Column.of("id", ColumnType.BIGINT),
-                    Column.of("at", ColumnType.TIMESTAMPTZ),
-                    Column.of("amount", ColumnType.BIGINT)),
-            "id");
-    private static final int AT = 1;
-    private static final int AMOUNT = 2;
-
-    private final VirtualServers cluster = new VirtualServers(Map.of());
-
-    @BeforeEach
-    void serveTails() {
-        cluster.servers.forEach(server -> server.role.serveTails());
-    }
-
-    /** Both columns have this number. */
-    private static Mutation put(long key, long number) {
-        return mutation(Mutation.Kind.PUT, key, SCHEMA.encode(List.of(key, Instant.ofEpochSecond(number), number)));
-    }
-
-    private static ValueRange seconds(long low, long high) {
-        return new ValueRange(Instant.ofEpochSecond(low), Instant.ofEpochSecond(high));
-    }
-
-    private static ValueRange limits(TailsReply reply) {
-        return ValueRange.decode(SCHEMA.columns().get(AT), reply.getLimits());
-    }
-
-    private long write(Mutation mutation) {
-        return cluster.write(List.of(mutation)).getFirst();
-    }
-
-    private TailsReply ask(Server server, int column, long since) {
-        return cluster.call(
-                server,
-                QueryMethods.TAILS,
-                TailsRequest.newBuilder()
-                        .setTableId(TABLE)
-                        .setSchema(Messages.of(SCHEMA))
-                        .setColumn(column)
-                        .setMaxBytes(column == AMOUNT ? TailRows.MAX_BYTES : 0)
-                        .setWantedSince(since)
-                        .build());
-    }
-
-    private TailsReply awaitReply(long since, Predicate<TailsReply> condition) {
-        for (int attempt = 0; attempt < 300; attempt++) {
-            TailsReply reply = ask(cluster.leader(0), AT, since);
-            if (!reply.getIsScanning() && condition.test(reply)) {
-                return reply;
-            }
-            cluster.world.runFor(Duration.ofMillis(200));
-        }
-        throw new AssertionError("no such reply came");
+class ColumnLimitsTest extends OnTails {
+    ColumnLimitsTest() {
+        super(Map.of());
     }
 
     @Test
@@ -173,20 +107,6 @@ class ColumnLimitsTest {
             }
         }
         assertThat(checked).isGreaterThan(3_000);
-    }
-
-    private static List<Long> timestamps(NavigableMap<Long, List<Long>> history, TailsReply reply) {
-        return reply.getRangesCount() == 0
-                ? List.of()
-                : new ArrayList<>(history.subMap(reply.getSince(), true, reply.getThrough(), true)
-                        .keySet());
-    }
-
-    private static List<Long> sizesAt(long timestamp, TailsReply reply) {
-        return reply.getRowsList().stream()
-                .filter(row -> TailRows.existsAt(row, timestamp))
-                .map(row -> (long) row.getSize())
-                .toList();
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ColumnDescriptor;
@@ -25,6 +26,7 @@ import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.CreateTabletRequest;
+import io.minitable.protocol.FreezeTabletRequest;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SchemaDescriptor;
@@ -224,6 +226,16 @@ final class VirtualServers {
         servers.forEach(server -> server.cluster.publish(catalog));
     }
 
+    /** Makes this the catalog's only table. */
+    void declare(TableDescriptor.Builder table) {
+        catalog = catalog.toBuilder()
+                .setVersion(catalog.getVersion() + 1)
+                .clearTables()
+                .addTables(table)
+                .build();
+        servers.forEach(server -> server.cluster.publish(catalog));
+    }
+
     void until(BooleanSupplier condition) {
         assertThat(world.runUntil(condition, PATIENCE))
                 .as("the condition held in time")
@@ -319,9 +331,30 @@ final class VirtualServers {
                 SplitTabletRequest.newBuilder()
                         .setTabletId(led(key).id())
                         .setChildId(childId)
+                        .setVersion(Long.MAX_VALUE)
                         .setKey(key(key).toByteString())
                         .build());
         until(() -> led(key).id() == childId);
+    }
+
+    /** Has the tablet of the left key absorb that of the right one, which must be small. */
+    void merge(long leftKey, long rightKey) {
+        Server source = leader(rightKey);
+        LocalTablet right = led(rightKey);
+        FreezeTabletRequest freeze = FreezeTabletRequest.newBuilder()
+                .setTabletId(right.id())
+                .setKeys(Messages.of(right.range()))
+                .build();
+        assertThat(call(source, TabletAdminMethods.FREEZE, freeze).getCutKey()).isEmpty();
+        call(
+                leader(leftKey),
+                TabletAdminMethods.ABSORB,
+                AbsorbTabletRequest.newBuilder()
+                        .setTabletId(led(leftKey).id())
+                        .setFrozenTabletId(right.id())
+                        .setSource(source.node())
+                        .build());
+        until(() -> led(leftKey).range().contains(key(rightKey)));
     }
 
     /** Repeats the command, as the controllers do, until exactly these servers hold the key and vote. */

@@ -28,8 +28,8 @@ public final class SettingChecks {
             sample.queue_bytes sample.retention sample.reuse sample.reuse_memory sample.scan_threads
             tablet.cache_bytes tablet.drain_bytes tablet.forward_message_bytes tablet.lock_bytes tablet.merge_bytes
             tablet.pending_write_bytes tablet.pin_bytes tablet.proposal_interval tablet.query_memory tablet.query_threads
-            tablet.reserved_disk_bytes tablet.scan_threads tablet.scrub_interval tablet.shortest_tick tablet.tick
-            tablet.worker_idle_limit tablet.write_buffer_bytes""".split("\\s+"));
+            tablet.reserved_disk_bytes tablet.scan_threads tablet.scrub_interval tablet.shortest_tick
+            tablet.tail_table_bytes tablet.tick tablet.worker_idle_limit tablet.write_buffer_bytes""".split("\\s+"));
 
     private SettingChecks() {}
 

@@ -28,7 +28,7 @@ final class RateRefusals {
         if (Double.isInfinite(error) && answer.estimates().caveats().contains(Caveat.NO_TAIL)) {
             return SqlState.FEATURE_NOT_SUPPORTED.error(
                     "a sum or an average has no bound until the table has been scanned for its outliers; ask again shortly",
-                    "A column's first use starts that scan, which serves only the current watermark. SET minitable.sample = '%s' to get the estimate anyway."
+                    "That scan is under way, and serves only the current watermark. SET minitable.sample = '%s' to get the estimate anyway."
                             .formatted(rate));
         }
         String limit = auto.isBest()

@@ -17,6 +17,7 @@ public record TabletSettings(
         long lockBytes,
         int drainBytes,
         long mergeBytes,
+        long tailTableBytes,
         Duration scrubInterval,
         StoreOptions store) {
 
@@ -38,6 +39,7 @@ public record TabletSettings(
                 lockBytes,
                 (int) Math.min(settings.bytes("tablet.drain_bytes", MAX_DRAIN_BYTES), MAX_DRAIN_BYTES),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
+                settings.bytes("tablet.tail_table_bytes", 256L << 20),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(
                         settings.bytes("tablet.write_buffer_bytes", defaultWriteBufferBytes()),

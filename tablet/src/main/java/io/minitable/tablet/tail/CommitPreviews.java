@@ -75,7 +75,7 @@ final class CommitPreviews {
         KeyRange keys = unshownOf(preview).orElseThrow();
         ComingChanges changes = preview.replica.comingChanges(preview.commit, keys, HashBand.ALL, CHUNK_BYTES);
         isShowing = true;
-        preview.scan.fold(folder);
+        preview.scan.fold();
         folder.run(() -> changes.read().forEach(preview.scan.tail::apply)).whenComplete((_, failure) -> {
             isShowing = false;
             if (failure == null) {

@@ -41,6 +41,17 @@ final class Limits {
             isLoose |= value != null && witness == keyHash;
         }
 
+        void add(End other) {
+            if (other.value != null) {
+                int beyond = value == null ? 1 : outward * ValueRange.compare(other.value, value);
+                if (beyond > 0 || (beyond == 0 && isLoose)) {
+                    value = other.value;
+                    witness = other.witness;
+                    isLoose = other.isLoose;
+                }
+            }
+        }
+
         TailsCopy.End copy(boolean isOfPart) {
             return TailsCopy.End.newBuilder()
                     .setValue(new ValueRange(value, value).encode())
@@ -66,6 +77,18 @@ final class Limits {
     void remove(long keyHash) {
         low.remove(keyHash);
         high.remove(keyHash);
+    }
+
+    /** Widens them to those of further rows. */
+    void add(Limits other) {
+        low.add(other.low);
+        high.add(other.high);
+    }
+
+    /** For when rows may have gone unseen. */
+    void loosen() {
+        low.isLoose = low.value != null;
+        high.isLoose = high.value != null;
     }
 
     /** A copy for only some of its keys is loose, since it would never hear that a row among the others has gone. */

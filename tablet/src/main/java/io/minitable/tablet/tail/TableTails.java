@@ -25,6 +25,8 @@ import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Rows;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
+import io.minitable.tablet.tail.FollowedScan.Piece;
+import io.minitable.tablet.tail.QueuedChanges.Backlog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Follows this node's replicas of one table, and reports on those that lead. For use on the loop. */
@@ -52,50 +55,63 @@ final class TableTails {
     private static final int MAX_COPIES = 4;
 
     /** A node leads about one in so many of its replicas. */
-    private static final int REPLICAS_A_LEADER = 3;
+    static final int REPLICAS_A_LEADER = 3;
 
     private final long tableId;
-    private final TableSchema schema;
     private final TailCopies copies;
     private final Store store;
     private final CommitPreviews previews;
     private final Environment environment;
-
-    /** Has one thread, which alone touches a tail once it is scanned. */
-    private final Worker folder;
-
-    private final FollowedScan.Backlog backlog = new FollowedScan.Backlog();
+    private final FollowedScan.Folding folding;
+    private TableSchema schema;
     private Set<FollowedScan> scans = new LinkedHashSet<>();
 
     private List<Replica> replicas = List.of();
     private List<Replica> led = List.of();
 
-    /** The followers that have asked for a copy since their leaders last announced one. */
+    /** The followers that have asked for a copy in vain since their leaders last announced one. */
     private final Set<Replica> triedAsFollower = new LinkedHashSet<>();
 
-    /** The leaders that no other replica could give a copy, until they are scanned. */
+    /** The leaders that are to scan instead of asking for a copy, until they have their first piece. */
     private final Set<Replica> toScan = new LinkedHashSet<>();
+
+    /** The highest position of a column that a gateway has asked for. */
+    private int askedColumn = -1;
 
     private int copying;
     private long announceAtNanos;
     private boolean isFolding;
-    private boolean isRenewing;
     private long renewAtNanos;
 
+    /**
+     * Threads that scan.
+     *
+     * @param isForAwaited whether they scan the tablets that a gateway may be waiting for, or all others
+     * @param pieceBytes how much they read in one go
+     */
+    record Scanner(Worker worker, boolean isForAwaited, long pieceBytes) {}
+
+    /** The folder has one thread, which alone touches the tails that are followed. */
     TableTails(long tableId, TableSchema schema, Worker folder, TailCopies copies, Store store) {
         this.tableId = tableId;
         this.copies = copies;
         this.store = store;
         this.schema = schema;
-        this.folder = folder;
+        this.folding = new FollowedScan.Folding(folder, new Backlog(), new Backlog());
         this.previews = new CommitPreviews(folder);
         this.environment = copies.environment();
         this.renewAtNanos = now();
         this.announceAtNanos = now();
     }
 
-    TableSchema schema() {
-        return schema;
+    int width() {
+        return schema.columns().size();
+    }
+
+    /** Has every tablet scanned again, for the table's added columns. The present scans serve the other columns meanwhile. */
+    void widen(TableSchema wider) {
+        schema = wider;
+        triedAsFollower.clear();
     }
 
     private long now() {
@@ -103,31 +119,41 @@ final class TableTails {
     }
 
     private Optional<FollowedScan> newestScan(Replica replica) {
-        return replica.tablet().watcher() instanceof FollowedScan scan && !scan.isSpoiled
-                ? Optional.of(scan)
+        return replica.tablet().watcher() instanceof FollowedScan scan
+                ? scan.withPrevious().findFirst()
                 : Optional.empty();
     }
 
-    /** Takes the table's replicas on this node as they are now, and lets go of the scans that none of them needs. */
+    /** The scan of a replica that {@link #retain} has just been given. */
+    private FollowedScan scanOf(Replica replica) {
+        return newestScan(replica).orElseThrow();
+    }
+
+    /** Takes the table's replicas on this node as they are now, gives each a scan of all columns, and lets go of the scans that none needs. */
     void retain(List<Replica> present) {
         replicas = present;
         led = present.stream().filter(Replica::leading).toList();
         triedAsFollower.retainAll(Set.copyOf(present));
         toScan.retainAll(Set.copyOf(led));
+        Set<FollowedScan> unfinished = new LinkedHashSet<>();
+        for (Replica replica : present) {
+            if (!isWhollyWatched(replica)) {
+                followMerge(replica);
+            }
+            if (newestScan(replica).filter(scan -> scan.tail.width() == width()).isEmpty()) {
+                beginScan(replica);
+            }
+            if (!scanOf(replica).has(replica.range())) {
+                unfinished.add(scanOf(replica));
+            }
+        }
         Set<FollowedScan> needed = new LinkedHashSet<>();
         for (Replica replica : present) {
-            if (newestScan(replica).isPresent() && !isWhollyWatched(replica)) {
-                extendAfterMerge(replica);
+            FollowedScan scan = scanOf(replica);
+            if (!unfinished.contains(scan) && now() - scan.filledAtNanos > GRACE.toNanos()) {
+                scan.previous = null;
             }
-            newestScan(replica)
-                    .ifPresentOrElse(
-                            scan -> {
-                                if (scan.isScanned && now() - scan.scannedAtNanos > GRACE.toNanos()) {
-                                    scan.previous = null;
-                                }
-                                scan.withPrevious().forEach(needed::add);
-                            },
-                            () -> replica.tablet().unwatch());
+            scan.withPrevious().forEach(needed::add);
         }
         Sets.difference(scans, needed).forEach(FollowedScan::spoil);
         scans = needed;
@@ -140,66 +166,78 @@ final class TableTails {
     /** Ends all following. */
     void close(List<Replica> present) {
         scans.forEach(FollowedScan::spoil);
-        retain(present);
+        present.forEach(replica -> replica.tablet().unwatch());
     }
 
-    /**
-     * Gives a tablet that has absorbed its neighbour a new tail, of what the old one has and the absorbed rows. Those came in one log entry, so
-     * they are few, and are scanned at once.
-     */
-    private void extendAfterMerge(Replica replica) {
-        FollowedScan old = scanned(replica).findFirst().orElse(null);
+    /** A tablet that has absorbed its neighbour keeps what it has, and lacks only the absorbed keys. It gives up a renewal that is under way. */
+    private void followMerge(Replica replica) {
         KeyRange watched = replica.tablet().watchedKeys().orElse(null);
-        if (old == null || watched == null) {
+        FollowedScan newest = newestScan(replica).orElse(null);
+        if (newest == null || watched == null) {
             replica.tablet().unwatch();
             return;
         }
-        old.fold(folder);
-        TabletView view = replica.view();
-        FollowedScan scan = watch(replica);
-        var _ = finish(scan, "merge", folder.call(() -> {
-            try (view) {
-                scan.tail.restore(old.tail.copy(watched, old.range, 0));
-                view.range().after(watched).ifPresent(absorbed -> scan.tail.scan(view, absorbed));
-                return scan.tail.latestChange();
-            }
-        }));
+        FollowedScan kept = newest.withPrevious()
+                .filter(scan -> scan.has(watched))
+                .findFirst()
+                .orElse(newest);
+        kept.isExtended |= kept.has(watched);
+        replica.range().after(watched).ifPresent(keys -> kept.withPrevious().forEach(scan -> scan.absorb(keys)));
+        replica.tablet().watch(kept);
+    }
+
+    /** An empty tail, which follows the replica's changes from now on. The replica's whole one serves until it is filled. */
+    private void beginScan(Replica replica) {
+        int shares = Math.clamp(Math.max(led.size(), replicas.size() / REPLICAS_A_LEADER), 1, MAX_SHARES);
+        var scan = new FollowedScan(
+                environment.random().nextLong(),
+                replica.range(),
+                new TabletTail(schema, TailRows.MAX_BYTES / shares),
+                folding);
+        scan.previous = wholeScans(replica).findFirst().orElse(null);
+        scans.add(scan);
+        replica.tablet().watch(scan);
+    }
+
+    /** Whether it has none of its keys, and so should ask another replica for them. */
+    private boolean wantsCopy(Replica replica) {
+        return scanOf(replica).missing.hasAll(replica.range()) && !toScan.contains(replica);
     }
 
     /** Has the replicas that lack tails ask the others for them, leaders first. {@code next} runs when each has ended. */
     void startCopies(Runnable next) {
-        Stream.concat(
-                        led.stream().filter(replica -> !toScan.contains(replica)),
+        List<Replica> askers = Stream.concat(
+                        led.stream(),
                         replicas.stream().filter(replica -> !replica.leading() && !triedAsFollower.contains(replica)))
-                .filter(replica -> newestScan(replica).isEmpty())
-                .limit(MAX_COPIES - copying)
-                .toList()
-                .forEach(replica -> {
-                    copying++;
-                    copy(replica).whenComplete((_, _) -> {
-                        copying--;
-                        environment.loop().execute(next);
-                    });
+                .filter(this::wantsCopy)
+                .toList();
+        for (Replica replica : askers) {
+            if (copying < MAX_COPIES && !scanOf(replica).awaitsPiece()) {
+                copying++;
+                copy(replica).whenComplete((_, _) -> {
+                    copying--;
+                    environment.loop().execute(next);
                 });
+            }
+        }
     }
 
-    private CompletableFuture<Void> copy(Replica replica) {
+    private CompletableFuture<Boolean> copy(Replica replica) {
         boolean leads = replica.leading();
         triedAsFollower.add(replica);
-        FollowedScan scan = watch(replica);
-        return copies.fetch(replica, schema)
-                .thenCompose(copy -> {
-                    if (copy.isEmpty()) {
-                        scan.spoil();
-                        return Futures.done();
-                    }
-                    return finish(scan, "copy", folder.call(() -> {
-                        scan.tail.restore(copy.get());
-                        return scan.tail.latestChange();
-                    }));
-                })
-                .whenComplete((_, _) -> {
-                    if (scan.isSpoiled && leads) {
+        KeyRange keys = replica.range();
+        CompletableFuture<Optional<TailsCopy>> fetched = copies.fetch(replica, schema);
+        return fill(
+                        replica,
+                        keys,
+                        "copy",
+                        empty -> fetched.thenCompose(copy -> folding.folder()
+                                .call(() -> copy.map(rows -> {
+                                    empty.restore(rows);
+                                    return new Piece(keys, empty);
+                                }))))
+                .whenComplete((isFilled, failure) -> {
+                    if (leads && (failure != null || !isFilled)) {
                         toScan.add(replica);
                     }
                 });
@@ -217,7 +255,7 @@ final class TableTails {
                     tableId,
                     schema,
                     led.stream()
-                            .filter(replica -> scanFor(replica, Long.MAX_VALUE).isPresent())
+                            .filter(replica -> wholeScans(replica).anyMatch(scan -> scan.tail.width() == width()))
                             .toList());
         }
     }
@@ -225,8 +263,8 @@ final class TableTails {
     /** What another replica of the tablet asks for. */
     CompletableFuture<TailsCopy> copyOf(Replica replica, TailsCopyRequest request) {
         KeyRange keys = Messages.range(request.getKeys());
-        FollowedScan scan = scanFor(replica, Long.MAX_VALUE).orElse(null);
-        if (scan == null || request.getColumnCount() != schema.columns().size()) {
+        FollowedScan scan = wholeScans(replica).findFirst().orElse(null);
+        if (scan == null || request.getColumnCount() != scan.tail.width()) {
             return completedFuture(TailsCopy.getDefaultInstance());
         }
         boolean isBehind = replica.appliedIndex() < request.getAppliedIndex();
@@ -234,105 +272,123 @@ final class TableTails {
             return completedFuture(TailsCopy.newBuilder().setIsBehind(isBehind).build());
         }
         long since = Math.max(scan.since, replica.tablet().unchangedSince());
-        scan.fold(folder);
-        return folder.call(() -> scan.tail.copy(keys, scan.range, since));
+        KeyRange scanned = scan.range;
+        scan.fold();
+        return folding.folder().call(() -> scan.tail.copy(keys, scanned, since));
     }
 
-    /** Starts on a tablet that no replica has tails of, or else on the one whose worn scan is oldest, if it is time for that. */
-    Optional<CompletableFuture<Void>> scanNext(Worker scanner) {
-        return toScan.stream()
-                .filter(replica -> replica.leading() && newestScan(replica).isEmpty())
+    /**
+     * Starts on the next piece that a replica lacks and cannot copy. If none lacks any, it starts on the tablet whose worn scan is oldest, once
+     * it is time for that.
+     */
+    Optional<CompletableFuture<Boolean>> scanNext(Scanner scanner) {
+        List<Replica> unfinished = replicas.stream()
+                .filter(replica -> !scanOf(replica).has(replica.range()) && !wantsCopy(replica))
+                .toList();
+        return unfinished.stream()
+                .filter(replica -> !scanOf(replica).awaitsPiece() && isAwaited(replica) == scanner.isForAwaited)
                 .findFirst()
-                .map(replica -> scan(replica, "scan", scanner).thenRun(() -> {
-                    toScan.remove(replica);
-                    announceAtNanos = toScan.isEmpty() ? now() : announceAtNanos;
-                }))
-                .or(() -> led.stream()
-                        .filter(replica -> !isRenewing && now() - renewAtNanos >= 0 && isWorn(replica))
-                        .min(comparingLong(replica -> newestScan(replica).orElseThrow().scannedAtNanos - now()))
-                        .map(replica -> renew(replica, scanner)));
+                .or(() -> unfinished.isEmpty() && !scanner.isForAwaited ? beginRenewal() : Optional.empty())
+                .map(replica -> scanPiece(replica, scanner));
+    }
+
+    private boolean isAwaited(Replica replica) {
+        return askedColumn >= 0
+                && replica.leading()
+                && scanFor(replica, askedColumn, Long.MAX_VALUE).isEmpty();
+    }
+
+    private Optional<Replica> beginRenewal() {
+        Optional<Replica> oldest = led.stream()
+                .filter(replica -> now() - renewAtNanos >= 0 && isWorn(replica))
+                .min(comparingLong(replica -> scanOf(replica).filledAtNanos - now()));
+        oldest.ifPresent(replica -> {
+            beginScan(replica);
+            toScan.add(replica);
+        });
+        return oldest;
     }
 
     /** A scan that the halves of a split share has the other half's extremes too. */
     private boolean isWorn(Replica replica) {
-        return newestScan(replica)
-                .filter(scan -> scan.isScanned && scan.previous == null)
-                .filter(scan -> scan.isWorn || !scan.range.equals(replica.range()))
-                .isPresent();
+        FollowedScan scan = scanOf(replica);
+        return scan.has(replica.range())
+                && scan.previous == null
+                && (scan.isWorn || !scan.range.equals(replica.range()));
     }
 
-    private CompletableFuture<Void> renew(Replica replica, Worker scanner) {
-        isRenewing = true;
+    private CompletableFuture<Boolean> scanPiece(Replica replica, Scanner scanner) {
+        FollowedScan scan = scanOf(replica);
+        KeyRange keys = scan.missing.among(replica.range()).getFirst();
+        boolean isRenewal = wholeScans(replica).findAny().isPresent();
+        String way = isRenewal ? "renewal" : scan.isExtended ? "merge" : "scan";
         long startNanos = now();
-        return scan(replica, "renewal", scanner).whenComplete((_, _) -> {
-            isRenewing = false;
-            renewAtNanos = now() + PAUSE_PER_RENEWAL * (now() - startNanos);
-        });
-    }
-
-    private CompletableFuture<Void> scan(Replica replica, String cause, Worker scanner) {
-        FollowedScan previous = newestScan(replica).orElse(null);
         TabletView view = replica.view();
-        FollowedScan scan = watch(replica);
-        scan.previous = previous;
-        return finish(scan, cause, scanner.call(() -> {
-            try (view) {
-                scan.tail.scan(view, view.range());
-                return scan.tail.latestChange();
-            }
-        }));
-    }
-
-    /** An empty tail, for which the replica's changes are queued from now on. */
-    private FollowedScan watch(Replica replica) {
-        int shares = Math.clamp(Math.max(led.size(), replicas.size() / REPLICAS_A_LEADER), 1, MAX_SHARES);
-        var scan = new FollowedScan(
-                environment.random().nextLong(),
-                replica.range(),
-                new TabletTail(schema, TailRows.MAX_BYTES / shares),
-                replica.tablet().unchangedSince(),
-                backlog);
-        scans.add(scan);
-        replica.tablet().watch(scan);
-        return scan;
-    }
-
-    /** Puts a scan to use once its tail is filled. The future gives the time of the latest change in that. */
-    private CompletableFuture<Void> finish(FollowedScan scan, String cause, CompletableFuture<Long> filled) {
-        return filled.thenAccept(latestChange -> {
-                    scan.since = Math.max(scan.since, latestChange);
-                    scan.isScanned = true;
-                    scan.scannedAtNanos = now();
-                    Counter.builder("minitable.tablet.tails")
-                            .tag("by", cause)
-                            .description("Tablets whose tails and limits were found, by a first scan or in another way")
-                            .register(environment.meters())
-                            .increment();
-                })
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        scan.spoil();
+        return fill(
+                        replica,
+                        keys,
+                        way,
+                        empty -> scanner.worker.call(
+                                () -> Optional.of(new Piece(empty.scan(view, keys, scanner.pieceBytes), empty))))
+                .whenComplete((_, _) -> {
+                    view.close();
+                    if (isRenewal) {
+                        long dueNanos = renewAtNanos - startNanos > 0 ? renewAtNanos : startNanos;
+                        renewAtNanos = dueNanos + (1 + PAUSE_PER_RENEWAL) * (now() - startNanos);
+                    } else if (!scan.isExtended
+                            && led.stream()
+                                    .allMatch(
+                                            other -> wholeScans(other).findAny().isPresent())) {
+                        announceAtNanos = now();
                     }
                 });
     }
 
+    private CompletableFuture<Boolean> fill(
+            Replica replica,
+            KeyRange keys,
+            String way,
+            Function<TabletTail, CompletableFuture<Optional<Piece>>> maker) {
+        FollowedScan scan = scanOf(replica);
+        return scan.fill(keys, replica.tablet().unchangedSince(), maker).thenApply(isFilled -> {
+            if (isFilled) {
+                scan.filledAtNanos = now();
+                toScan.remove(replica);
+                triedAsFollower.remove(replica);
+                if (scan.has(replica.range())) {
+                    count(way);
+                }
+            }
+            return isFilled;
+        });
+    }
+
+    private void count(String way) {
+        Counter.builder("minitable.tablet.tails")
+                .tag("by", way)
+                .description("Tablets whose tails and limits were found, by a first scan or in another way")
+                .register(environment.meters())
+                .increment();
+    }
+
     /** Keeps the backlog short between requests. */
     void foldWhenIdle() {
-        if (!isFolding && !backlog.isEmpty()) {
+        if (!isFolding && !folding.ofTails().isEmpty()) {
             isFolding = true;
-            scans.forEach(scan -> scan.fold(folder));
-            folder.run(() -> {}).whenComplete((_, _) -> isFolding = false);
+            scans.forEach(FollowedScan::fold);
+            folding.folder().run(() -> {}).whenComplete((_, _) -> isFolding = false);
         }
+    }
+
+    void noteAsked(int column) {
+        askedColumn = Math.max(askedColumn, column);
     }
 
     void previewCommits() {
         previews.advance(() -> led.stream()
                 .filter(replica ->
                         replica.isServing() && !replica.tablet().parts().isEmpty())
-                .flatMap(replica ->
-                        scanFor(replica, Long.MAX_VALUE)
-                                .map(scan -> new CommitPreviews.Watched(replica, scan))
-                                .stream())
+                .flatMap(replica -> wholeScans(replica).limit(1).map(scan -> new CommitPreviews.Watched(replica, scan)))
                 .toList());
     }
 
@@ -357,18 +413,18 @@ final class TableTails {
 
     private CompletableFuture<TailsReply> replyNow(TailsRequest request) {
         List<TailReport.Part> parts = new ArrayList<>();
+        List<Span> unscanned = new ArrayList<>();
         for (Replica replica : led) {
-            scanFor(replica, request.getWantedSince())
-                    .ifPresent(
-                            scan -> parts.add(new TailReport.Part(scan, replica.range(), wholeThrough(replica, scan))));
+            scanFor(replica, request.getColumn(), request.getWantedSince())
+                    .ifPresentOrElse(
+                            scan -> parts.add(new TailReport.Part(
+                                    scan, scan.since, replica.range(), wholeThrough(replica, scan))),
+                            () -> unscanned.addAll(spansToScan(replica)));
         }
-        parts.forEach(part -> part.scan().fold(folder));
+        parts.forEach(part -> part.scan().fold());
         boolean isScanning = parts.size() < led.size();
-        List<Span> unscanned = toScan.stream()
-                .filter(_ -> copies.areAllowed())
-                .flatMap(replica -> Rows.spans(tableId, replica.range(), HashBand.ALL).stream())
-                .toList();
-        return folder.call(() -> {
+        return folding.folder()
+                .call(() -> {
                     TailReport report = TailReport.of(parts, request);
                     report.reply()
                             .setUnscannedBytes(unscanned.stream()
@@ -382,6 +438,13 @@ final class TableTails {
                 });
     }
 
+    private List<Span> spansToScan(Replica replica) {
+        return newestScan(replica).filter(_ -> copies.areAllowed() && !wantsCopy(replica)).stream()
+                .flatMap(scan -> scan.missing.among(replica.range()).stream())
+                .flatMap(keys -> Rows.spans(tableId, keys, HashBand.ALL).stream())
+                .toList();
+    }
+
     /** The watcher hears of a commit's rows only as they are drained, which is after their timestamp, unless it was previewed. */
     private long wholeThrough(Replica replica, FollowedScan scan) {
         return previews.missing(new CommitPreviews.Watched(replica, scan), replica.last()).stream()
@@ -389,15 +452,17 @@ final class TableTails {
                 .reduce(replica.last(), Math::min);
     }
 
-    /** The newest that reaches back to the timestamp, or else the oldest. */
-    private Optional<FollowedScan> scanFor(Replica replica, long timestamp) {
-        return scanned(replica)
-                .filter(_ -> isWhollyWatched(replica))
+    /** Of the whole scans that have the column, the newest that reaches back to the timestamp, or else the oldest. */
+    private Optional<FollowedScan> scanFor(Replica replica, int column, long timestamp) {
+        return wholeScans(replica)
+                .filter(scan -> column < scan.tail.width())
                 .reduce((newer, older) -> newer.since <= timestamp ? newer : older);
     }
 
-    /** Newest first. */
-    private Stream<FollowedScan> scanned(Replica replica) {
-        return newestScan(replica).stream().flatMap(FollowedScan::withPrevious).filter(scan -> scan.isScanned);
+    /** Those that have all the replica's keys, newest first. */
+    private Stream<FollowedScan> wholeScans(Replica replica) {
+        return newestScan(replica).filter(_ -> isWhollyWatched(replica)).stream()
+                .flatMap(FollowedScan::withPrevious)
+                .filter(scan -> scan.has(replica.range()));
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -40,10 +39,29 @@ final class TabletTail {
     private final Map<Integer, Tails> tails = new TreeMap<>();
     private final Map<Integer, Limits> limits = new TreeMap<>();
     private final boolean needsKey;
+    private final long fullBytes;
     private final long maxBytes;
+
+    /** By their places in the key and in the value, and null for a column without limits. A scan looks nothing up. */
+    private final @Nullable Tracked[] keyCells;
+
+    private final @Nullable Tracked[] valueCells;
 
     /** No change that it has is later. A commit's can be ahead of the tablet's own time. */
     private long latestChange;
+
+    private record Tracked(
+            int position,
+            Column column,
+            Limits limits,
+            @Nullable Tails tails) {
+        void offer(StoredRow row, long hash, @Nullable Object value) {
+            limits.offer(hash, value);
+            if (tails != null && value instanceof Number number) {
+                tails.offer(row, hash, number);
+            }
+        }
+    }
 
     /** Those of one column, for its rows of finite size and for the others. */
     private record Tails(Tail finite, Tail infinite, RemovedRows removed) {
@@ -94,6 +112,30 @@ final class TabletTail {
             thinIfFull();
         }
 
+        /** Both sets of rows go by the higher threshold. */
+        void replace(KeyRange keys, Tail piece) {
+            threshold = Math.max(threshold, piece.threshold);
+            List<TailRow> all = new ArrayList<>();
+            rows.forEach((key, row) -> {
+                if (!keys.contains(key)) {
+                    all.add(row);
+                }
+            });
+            all.addAll(piece.copy(keys).getRowsList());
+            rows.clear();
+            bytes = 0;
+            edits++;
+            for (TailRow row : all) {
+                if (row.getPriority() > threshold) {
+                    put(
+                            row.getThreshold() == threshold
+                                    ? row
+                                    : row.toBuilder().setThreshold(threshold).build());
+                }
+            }
+            thinIfFull();
+        }
+
         private void thinIfFull() {
             if (bytes <= 2 * maxBytes) {
                 return;
@@ -116,7 +158,7 @@ final class TabletTail {
         }
 
         void remove(Change change, RemovedRows removed) {
-            TailRow row = rows.remove(change.key());
+            TailRow row = rows.isEmpty() ? null : rows.remove(change.key());
             if (row != null) {
                 // A commit's row that was shown ahead comes again with its drain.
                 if (row.getCommitTimestamp() != change.timestamp()) {
@@ -129,23 +171,79 @@ final class TabletTail {
     }
 
     /** Starts empty. Each column takes between these bytes and twice as many, or less in a table with many columns. */
-    TabletTail(TableSchema schema, long maxBytes) {
+    TabletTail(TableSchema schema, long fullBytes) {
         this.schema = schema;
         this.generated = GeneratedColumns.of(schema);
-        List<Integer> numeric = new ArrayList<>();
+        this.fullBytes = fullBytes;
+        this.maxBytes = fullBytes * MAX_FULL_COLUMNS / Math.max(MAX_FULL_COLUMNS, numericColumns(schema));
         for (int position = 0; position < schema.columns().size(); position++) {
-            ColumnType type = schema.columns().get(position).type();
-            if (ValueRange.supports(type)) {
+            Column column = schema.columns().get(position);
+            if (ValueRange.supports(column.type())) {
                 limits.put(position, new Limits());
             }
-            if (Number.class.isAssignableFrom(type.kind().javaClass())) {
-                numeric.add(position);
+            if (isNumeric(column)) {
+                tails.put(position, new Tails(new Tail(), new Tail(), new RemovedRows(maxBytes)));
             }
         }
         this.needsKey = schema.keyColumns().stream().anyMatch(limits::containsKey);
-        this.maxBytes = maxBytes * MAX_FULL_COLUMNS / Math.max(MAX_FULL_COLUMNS, numeric.size());
-        numeric.forEach(
-                position -> tails.put(position, new Tails(new Tail(), new Tail(), new RemovedRows(this.maxBytes))));
+        this.keyCells = tracked(schema.keyColumns());
+        this.valueCells = tracked(schema.valueColumns());
+    }
+
+    private @Nullable Tracked[] tracked(List<Integer> positions) {
+        @Nullable Tracked[] cells = new Tracked[positions.size()];
+        for (int cell = 0; cell < cells.length; cell++) {
+            int position = positions.get(cell);
+            if (limits.containsKey(position)) {
+                cells[cell] =
+                        new Tracked(position, schema.columns().get(position), limits(position), tails.get(position));
+            }
+        }
+        return cells;
+    }
+
+    private static boolean isNumeric(Column column) {
+        return Number.class.isAssignableFrom(column.type().kind().javaClass());
+    }
+
+    private static long numericColumns(TableSchema schema) {
+        return schema.columns().stream().filter(TabletTail::isNumeric).count();
+    }
+
+    /** What the finite rows of all columns may take. */
+    static long mostBytes(TableSchema schema, long fullBytes) {
+        return 2 * fullBytes * Math.min(MAX_FULL_COLUMNS, numericColumns(schema));
+    }
+
+    /** How many columns the table had when this was begun. Any thread may ask. */
+    int width() {
+        return schema.columns().size();
+    }
+
+    /** One without rows or limits, which takes no row that this one would not. */
+    TabletTail emptied() {
+        var empty = new TabletTail(schema, fullBytes);
+        empty.tails.forEach((position, both) -> {
+            Tails own = requireNonNull(tails.get(position));
+            both.finite.threshold = own.finite.threshold;
+            both.infinite.threshold = own.infinite.threshold;
+        });
+        return empty;
+    }
+
+    /** Takes the rows of these keys from the piece, in place of its own. Both must have had the same changes last. */
+    void replace(KeyRange keys, TabletTail piece) {
+        latestChange = Math.max(latestChange, piece.latestChange);
+        limits.forEach((position, ends) -> ends.add(piece.limits(position)));
+        tails.forEach((position, both) -> {
+            Tails other = requireNonNull(piece.tails.get(position));
+            both.finite.replace(keys, other.finite);
+            both.infinite.replace(keys, other.infinite);
+        });
+    }
+
+    void loosenLimits() {
+        limits.values().forEach(Limits::loosen);
     }
 
     /**
@@ -185,13 +283,19 @@ final class TabletTail {
         return latestChange;
     }
 
-    /** Adds the rows of keys that it has none of. Blocks. */
-    void scan(TabletView view, KeyRange keys) {
+    /** Adds the rows of keys that it has none of, until it has read so many bytes. It gives the keys that it got through. Blocks. */
+    KeyRange scan(TabletView view, KeyRange keys, long mostBytes) {
+        long bytes = 0;
         try (RowCursor rows = view.rows(keys, HashBand.ALL)) {
             for (StoredRow row = rows.next(); row != null; row = rows.next()) {
+                if (bytes >= mostBytes) {
+                    return new KeyRange(keys.start(), row.key());
+                }
                 offer(row, row.key().hash());
+                bytes += row.key().bytes().length + row.value().length;
             }
         }
+        return keys;
     }
 
     void apply(Change change) {
@@ -205,30 +309,23 @@ final class TabletTail {
 
     private void offer(StoredRow row, long hash) {
         List<Object> keyValues = needsKey ? row.key().values(schema.keyTypes()) : List.of();
-        for (int i = 0; i < keyValues.size(); i++) {
-            if (limits.containsKey(schema.keyColumns().get(i))) {
-                offer(schema.keyColumns().get(i), row, hash, keyValues.get(i));
+        for (int cell = 0; cell < keyValues.size(); cell++) {
+            Tracked tracked = keyCells[cell];
+            if (tracked != null) {
+                tracked.offer(row, hash, keyValues.get(cell));
             }
         }
         RowValue.Cursor cells = new RowValue.Cursor(row.value());
-        for (Integer position : schema.valueColumns()) {
+        for (Tracked tracked : valueCells) {
             cells.next();
-            if (limits.containsKey(position)) {
-                Column column = schema.columns().get(position);
-                offer(
-                        position,
+            if (tracked != null) {
+                tracked.offer(
                         row,
                         hash,
-                        column.isGenerated() ? generated.valueAt(position, row.key()) : cells.value(column));
+                        tracked.column.isGenerated()
+                                ? generated.valueAt(tracked.position, row.key())
+                                : cells.value(tracked.column));
             }
-        }
-    }
-
-    private void offer(int position, StoredRow row, long hash, @Nullable Object value) {
-        limits(position).offer(hash, value);
-        Tails tail = tails.get(position);
-        if (tail != null && value instanceof Number number) {
-            tail.offer(row, hash, number);
         }
     }
 
@@ -247,6 +344,11 @@ final class TabletTail {
             } else {
                 value.add(cells.value(schema.columns().get(position)));
             }
+        }
+        // The cells of columns that were added since this was begun.
+        for (int position = width(); cells.hasNext(); position++) {
+            cells.next();
+            kept.addOmitted(position);
         }
         return kept.setValue(value.build());
     }

@@ -21,8 +21,8 @@ import java.util.function.Function;
  * @param loose the scans whose limits were asked for, and may be wider than their rows need
  */
 record TailReport(TailsReply.Builder reply, List<FollowedScan> loose) {
-    /** One tablet, whose scan has every write up to {@code through}. */
-    record Part(FollowedScan scan, KeyRange keys, long through) {}
+    /** One tablet, whose scan has every write up to {@code through}, and holds from {@code since} on. */
+    record Part(FollowedScan scan, long since, KeyRange keys, long through) {}
 
     static TailReport of(List<Part> parts, TailsRequest request) {
         int column = request.getColumn();
@@ -32,7 +32,7 @@ record TailReport(TailsReply.Builder reply, List<FollowedScan> loose) {
         Hasher version = Hashing.farmHashFingerprint64().newHasher();
         for (Part part : parts) {
             version.putLong(part.scan.nonce).putBytes(Messages.of(part.keys).toByteArray());
-            long since = part.scan.since;
+            long since = part.since;
             if (wantsRows) {
                 since = Math.max(since, part.scan.tail.removed(column).completeSince(request.getWantedSince()));
                 version.putLong(part.scan.tail.edits(column)).putLong(since);

@@ -2,6 +2,8 @@ package io.minitable.tablet.tail;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.SchemaDescriptor;
@@ -13,11 +15,13 @@ import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.tablet.replica.PartTimes;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.replica.TabletSettings;
 import io.minitable.tablet.storage.Store;
 import java.time.Duration;
 import java.util.List;
@@ -25,26 +29,41 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers gateways' requests for tails and limits, and other replicas' for copies. It keeps a table's current for a day after the last request or announcement. */
+/**
+ * Answers gateways' requests for tails and limits, and other replicas' for copies. It keeps a table's current for a day after the last request or
+ * announcement, and those of {@link LargeTables} always.
+ */
 public final class TailService {
     private static final Duration INTERVAL = Duration.ofMillis(200);
+    private static final Duration SIZE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration KEPT_FOR = Duration.ofDays(1);
-    private static final int MAX_SCANS = 2;
+    private static final int SCAN_THREADS = 2;
+
+    /** A piece is as large as so many steps of a merge, so that a scan catches up with a tablet that keeps absorbing. */
+    private static final int MERGES_A_PIECE = 8;
+
+    /** Tails that nobody has asked for take at most this part of the heap. */
+    private static final int HEAP_TO_ROOM = 8;
 
     private final Environment environment;
+    private final Cluster cluster;
     private final Replicas replicas;
     private final TailCopies copies;
     private final Store store;
-    private final Worker scanner;
+    private final LargeTables largeTables;
     private final Worker folder;
     private final Map<Long, Wanted> tables = new TreeMap<>();
-    private int scans;
+
+    /** For the tablets that a gateway may be waiting for, which give way to nothing, and for the others. */
+    private final List<TableTails.Scanner> scanners;
+
+    private final Multiset<TableTails.Scanner> busy = HashMultiset.create();
 
     private static final class Wanted {
         final TableTails tails;
         long wantedAtNanos;
 
-        /** Until when the other replicas are told of the tails. Only a gateway's request renews this, or servers would keep each other at it for ever. */
+        /** Until when the other replicas are told of the tails. An announcement does not renew this, or servers would keep each other at it for ever. */
         long announcedUntilNanos;
 
         Wanted(TableTails tails, long nowNanos) {
@@ -54,12 +73,20 @@ public final class TailService {
     }
 
     private TailService(Environment environment, Cluster cluster, Replicas replicas, Store store) {
+        TabletSettings settings = TabletSettings.read(environment.settings());
+        long pieceBytes = MERGES_A_PIECE * settings.mergeBytes();
         this.environment = environment;
+        this.cluster = cluster;
         this.replicas = replicas;
         this.copies = new TailCopies(environment, cluster);
         this.store = store;
-        this.scanner = environment.newBackgroundWorker("tablet-tail-scan", MAX_SCANS);
+        this.largeTables = new LargeTables(
+                store, settings.tailTableBytes(), Runtime.getRuntime().maxMemory() / HEAP_TO_ROOM);
         this.folder = environment.newWorker("tablet-tail", 1);
+        this.scanners = List.of(
+                new TableTails.Scanner(environment.newWorker("tablet-tail-scan", SCAN_THREADS), true, pieceBytes),
+                new TableTails.Scanner(
+                        environment.newBackgroundWorker("tablet-tail-upkeep", SCAN_THREADS), false, pieceBytes));
     }
 
     /** Starts serving, on the tablets' loop. */
@@ -73,6 +100,7 @@ public final class TailService {
                 address -> address.equals(environment.self().getAddress())
                         || cluster.otherTabletServers().contains(address));
         environment.loop().every(INTERVAL, service::maintain);
+        environment.loop().schedule(SIZE_INTERVAL, service::keepLargeTables);
         replicas.onCommitsChange(service::noteCommits);
     }
 
@@ -83,8 +111,21 @@ public final class TailService {
     private CompletableFuture<TailsReply> serve(TailsRequest request) {
         Wanted wanted = want(request.getTableId(), request.getSchema());
         wanted.announcedUntilNanos = now() + KEPT_FOR.toNanos();
+        wanted.tails.noteAsked(request.getColumn());
         maintain(request.getTableId(), wanted.tails);
         return wanted.tails.reply(request);
+    }
+
+    /** While old servers cannot copy tails, each new leader would scan. */
+    private void keepLargeTables() {
+        Catalog catalog = copies.areAllowed() ? cluster.catalog() : Catalog.EMPTY;
+        scanners.getLast()
+                .worker()
+                .call(() -> largeTables.in(catalog))
+                .thenAccept(large -> large.forEach(
+                        table -> want(table.id(), table.descriptor().getSchema()).announcedUntilNanos =
+                                now() + KEPT_FOR.toNanos()))
+                .whenComplete((_, _) -> environment.loop().schedule(SIZE_INTERVAL, this::keepLargeTables));
     }
 
     private CompletableFuture<Empty> hear(TailsKept announcement) {
@@ -100,15 +141,12 @@ public final class TailService {
                 : wanted.tails.copyOf(replica, request);
     }
 
-    /** A table that has got more columns starts afresh. */
     private Wanted want(long tableId, SchemaDescriptor schema) {
-        Wanted wanted = tables.get(tableId);
-        if (wanted == null || wanted.tails.schema().columns().size() < schema.getColumnsCount()) {
-            if (wanted != null) {
-                wanted.tails.close(replicasOf(tableId));
-            }
-            wanted = new Wanted(new TableTails(tableId, Messages.schema(schema), folder, copies, store), now());
-            tables.put(tableId, wanted);
+        Wanted wanted = tables.computeIfAbsent(
+                tableId,
+                _ -> new Wanted(new TableTails(tableId, Messages.schema(schema), folder, copies, store), now()));
+        if (wanted.tails.width() < schema.getColumnsCount()) {
+            wanted.tails.widen(Messages.schema(schema));
         }
         wanted.wantedAtNanos = now();
         return wanted;
@@ -148,12 +186,14 @@ public final class TailService {
         tails.foldWhenIdle();
         tails.previewCommits();
         tails.startCopies(this::maintain);
-        if (scans < MAX_SCANS) {
-            tails.scanNext(scanner).ifPresent(scan -> {
-                scans++;
-                // After a failure the next try waits for the timer.
-                scan.whenComplete((_, _) -> scans--).thenRun(this::maintain);
-            });
+        for (TableTails.Scanner scanner : scanners) {
+            for (int thread = busy.count(scanner); thread < SCAN_THREADS; thread++) {
+                tails.scanNext(scanner).ifPresent(piece -> {
+                    busy.add(scanner);
+                    // After a failure the next try waits for the timer.
+                    piece.whenComplete((_, _) -> busy.remove(scanner)).thenRun(this::maintain);
+                });
+            }
         }
     }
 }

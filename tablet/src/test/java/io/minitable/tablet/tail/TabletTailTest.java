@@ -34,10 +34,14 @@ class TabletTailTest {
     private long now;
 
     private void put(long id, String note, @Nullable Double amount) {
+        tail.apply(change(id, note, amount));
+    }
+
+    private Change change(long id, String note, @Nullable Double amount) {
         Key key = Key.of(id);
         var row = new StoredRow(
                 key, ++now, SCHEMA.encode(Arrays.asList(id, note, amount)).toByteArray());
-        tail.apply(new Change(key, key.hash(), now, null, row));
+        return new Change(key, key.hash(), now, null, row);
     }
 
     private void delete(long id) {
@@ -105,6 +109,45 @@ class TabletTailTest {
         assertThat(copy.limits(AMOUNT).range()).isEqualTo(tail.limits(AMOUNT).range());
         assertThat(copy.removed(AMOUNT).after(2_000))
                 .isEqualTo(tail.removed(AMOUNT).after(2_000));
+    }
+
+    @Test
+    void aPieceWithAnotherThresholdTakesThePlaceOfItsKeysRows() {
+        var piece = new TabletTail(SCHEMA, TailRows.MAX_BYTES / 2);
+        Map<Long, Double> amounts = new HashMap<>();
+        for (long id = 0; id < 30_000; id++) {
+            put(id, "", id < 10_000 ? 1 : 1.5);
+            amounts.put(id, id < 10_000 ? 1.0 : 2.0);
+            if (id >= 10_000) {
+                piece.apply(change(id, "", 2.0));
+            }
+        }
+
+        tail.replace(new KeyRange(Key.of(10_000L), Key.EMPTY), piece);
+
+        double threshold = tail.rows(AMOUNT).iterator().next().getThreshold();
+        assertThat(tail.rows(AMOUNT))
+                .allMatch(row -> row.getThreshold() == threshold && row.getSize() != 1.5)
+                .map(row -> Key.from(row.getKey()))
+                .hasSizeBetween(2_048, 4_096)
+                .hasSameElementsAs(amounts.keySet().stream()
+                        .filter(id ->
+                                TailRows.priority(amounts.get(id), Key.of(id).hash()) > threshold)
+                        .map(Key::of)
+                        .toList());
+        assertThat(tail.limits(AMOUNT).range().high()).isEqualTo(2.0);
+    }
+
+    @Test
+    void aLongRowSaysThatItLacksTheCellsOfColumnsThatWereAddedSince() {
+        List<Column> columns = new ArrayList<>(SCHEMA.columns());
+        columns.add(Column.of("fee", ColumnType.BIGINT));
+        Key key = Key.of(1L);
+        byte[] value = TableSchema.of(columns, "id")
+                .encode(List.of(1L, "x".repeat(2_000), 7.0, 3L))
+                .toByteArray();
+        tail.apply(new Change(key, key.hash(), 1, null, new StoredRow(key, 1, value)));
+        assertThat(tail.rows(AMOUNT).iterator().next().getOmittedList()).containsExactly(1, 3);
     }
 
     @Test
