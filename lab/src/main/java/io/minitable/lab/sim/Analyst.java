@@ -199,13 +199,18 @@ final class Analyst {
                 return false;
             }
             Map<Key, List<Version>> rows = new TreeMap<>();
+            boolean lacksValues = !read.unsampledCells().isEmpty();
             var sampled = new BandFilter(read.sample().hashes());
             for (long bandId : pin.bandIds()) {
                 pin.store().scan(bandId, read.keys(), read.watermark(), row -> {
                     Key key = Key.from(row.getKey());
                     if (sampled.holds(key)) {
                         rows.computeIfAbsent(key, _ -> new ArrayList<>())
-                                .add(Workload.version(key, row.getValue(), row.getCommitTimestamp()));
+                                .add(
+                                        lacksValues
+                                                ? Workload.versionOrLeftOut(
+                                                        key, row.getValue(), row.getCommitTimestamp())
+                                                : Workload.version(key, row.getValue(), row.getCommitTimestamp()));
                     }
                 });
             }
@@ -217,7 +222,7 @@ final class Analyst {
                     read.watermark(),
                     history.nowNanos(),
                     rows,
-                    !read.unsampledCells().isEmpty()));
+                    lacksValues));
             return true;
         }
     }

@@ -260,7 +260,7 @@ final class KeptSample {
     }
 
     private static long valueIn(ByteString row) {
-        return Workload.version(Key.of(0L), row, 1).value();
+        return Workload.versionOrLeftOut(Key.of(0L), row, 1).value();
     }
 
     private static boolean counts(Key key, KeptTimes.Span span) {

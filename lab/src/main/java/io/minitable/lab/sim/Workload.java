@@ -422,6 +422,15 @@ public final class Workload {
     }
 
     static Version version(Key key, ByteString value, long timestamp) {
+        Version version = versionOrLeftOut(key, value, timestamp);
+        if (version.value() == Version.LEFT_OUT) {
+            throw new AssertionError("the row of %s at %d was read without its value".formatted(key, timestamp));
+        }
+        return version;
+    }
+
+    /** For a row of a shard that may leave the column of the values out. */
+    static Version versionOrLeftOut(Key key, ByteString value, long timestamp) {
         return new Version((Long) requireNonNullElse(SCHEMA.decode(key, value).get(1), Version.LEFT_OUT), timestamp);
     }
 

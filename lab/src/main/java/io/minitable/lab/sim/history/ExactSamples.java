@@ -36,6 +36,7 @@ final class ExactSamples {
                 check(
                         history,
                         read,
+                        belongs,
                         read.rows().getOrDefault(key, absent),
                         belongs
                                 ? history.rowsAfter(
@@ -55,14 +56,15 @@ final class ExactSamples {
                         .toArray());
     }
 
-    private static void check(KeyHistory key, SampleRead read, List<Version> found, List<Version> ofSource) {
+    private static void check(
+            KeyHistory key, SampleRead read, boolean belongs, List<Version> found, List<Version> ofSource) {
         List<Version> expected = read.lacksValues()
                 ? ofSource.stream().map(Version::withoutValue).toList()
                 : ofSource;
         // A delete leaves no trace, so one whose answer was lost may explain a missing row.
         boolean explained = found.size() == 1
                 && (expected.contains(found.getFirst())
-                        || key.mayBeUntraced(found.getFirst(), read.answeredNanos())
+                        || (belongs && key.mayBeUntraced(found.getFirst(), read))
                         || (!found.getFirst().exists()
                                 && key.unknownWriteExplains(read.answeredNanos(), row -> !row.exists())));
         if (!explained) {

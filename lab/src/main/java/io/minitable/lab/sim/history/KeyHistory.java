@@ -67,10 +67,13 @@ public final class KeyHistory {
     }
 
     /** Whether a row without its value may be that of a write whose timestamp nobody has learnt. Only a value could name that write. */
-    boolean mayBeUntraced(Version version, long seenNanos) {
+    boolean mayBeUntraced(Version version, SampleRead read) {
         return version.value() == Version.LEFT_OUT
+                && version.timestamp() <= read.at()
                 && applied().stream().noneMatch(write -> write.timestamp == version.timestamp())
-                && (unknownWriteExplains(seenNanos, Version::exists) || !excuses.isEmpty());
+                && (unknownWriteExplains(read.answeredNanos(), Version::exists)
+                        || attempts.stream()
+                                .anyMatch(write -> write.result().exists() && mayBeLost(write, version.timestamp())));
     }
 
     /** A write whose first outcome was lost, with the record of it, has a second when its client sends it again. */
