@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What can go wrong with the machine of a local node. */
@@ -29,10 +30,15 @@ final class Machines {
         this.cluster = cluster;
     }
 
-    static void pause(List<LocalNode> nodes, Duration time) throws InterruptedException {
+    static void pause(List<LocalNode> nodes, Duration time) throws IOException, SQLException, InterruptedException {
+        pausing(nodes, () -> Thread.sleep(time));
+    }
+
+    static void pausing(List<LocalNode> nodes, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
         try {
             nodes.forEach(node -> node.signal("STOP"));
-            Thread.sleep(time);
+            step.run();
         } finally {
             nodes.forEach(node -> node.signal("CONT"));
         }
@@ -52,14 +58,28 @@ final class Machines {
     /** Confines the node to one core, which it shares with 16 busy loops. */
     static void starving(LocalNode node, int core, PhaseTable.Step step)
             throws IOException, SQLException, InterruptedException {
-        String usualCores =
-                run("taskset", "-cp", pid(node)).replaceAll(".*: ", "").strip();
-        run("taskset", "-acp", Integer.toString(core), pid(node));
+        ProcessHandle process = node.process().orElseThrow();
+        List<Integer> usualCores = coresOf(process);
+        confine(process, List.of(core));
         try {
             beside(Collections.nCopies(BUSY_LOOPS, busyLoop("taskset", "-c", Integer.toString(core))), step);
         } finally {
-            run("taskset", "-acp", usualCores, pid(node));
+            confine(process, usualCores);
         }
+    }
+
+    static List<Integer> coresOf(ProcessHandle process) throws IOException, InterruptedException {
+        String list = run("taskset", "-cp", Long.toString(process.pid())).replaceAll(".*: ", "");
+        return Stream.of(list.strip().split(","))
+                .map(range -> Stream.of(range.split("-")).map(Integer::valueOf).toList())
+                .flatMap(ends ->
+                        IntStream.rangeClosed(ends.getFirst(), ends.getLast()).boxed())
+                .toList();
+    }
+
+    static void confine(ProcessHandle process, List<Integer> cores) throws IOException, InterruptedException {
+        String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        run("taskset", "-acp", list, Long.toString(process.pid()));
     }
 
     /** Has the whole cluster share each of its cores with four busy loops. */
@@ -67,12 +87,12 @@ final class Machines {
         beside(Collections.nCopies(4 * Runtime.getRuntime().availableProcessors(), busyLoop()), step);
     }
 
-    private static List<String> busyLoop(String... prefix) {
+    static List<String> busyLoop(String... prefix) {
         return Stream.concat(Stream.of(prefix), Stream.of("sh", "-c", "while :; do :; done"))
                 .toList();
     }
 
-    private static void beside(List<List<String>> commands, PhaseTable.Step step)
+    static void beside(List<List<String>> commands, PhaseTable.Step step)
             throws IOException, SQLException, InterruptedException {
         List<Process> started = new ArrayList<>();
         try {

@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 
 /** Prints a row for each phase of a run, with what its writers and analysts saw. */
 final class PhaseTable {
-    private static final String ROW = "%-26s %7s %9s %9s %8s %8s %8s %9s %9s %7s %7s%n";
+    private static final String ROW = "%-26s %7s %8s %9s %9s %9s %8s %8s %8s %9s %9s %9s %7s %7s%n";
 
     private final Run run;
 
@@ -25,12 +25,15 @@ final class PhaseTable {
                 ROW,
                 "milliseconds",
                 "took",
+                "writes/s",
+                "write p50",
                 "write p99",
                 "write max",
                 "age p50",
                 "age p99",
                 "age max",
                 "probe p50",
+                "probe p99",
                 "probe max",
                 "missed",
                 "biased");
@@ -40,6 +43,7 @@ final class PhaseTable {
         run.restartMeasurements();
         long startNanos = System.nanoTime();
         step.run();
+        long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         Measurements measured = run.measurements();
         Histogram writes = measured.total(Measurements.WRITE);
         Histogram ages = measured.total(Measurements.ANSWER_AGE);
@@ -47,13 +51,16 @@ final class PhaseTable {
         System.out.printf(
                 ROW,
                 phase,
-                Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+                tookMillis,
+                1_000 * writes.getTotalCount() / Math.max(1, tookMillis),
+                millis(writes, 50),
                 millis(writes, 99),
                 millis(writes, 100),
                 millis(ages, 50),
                 millis(ages, 99),
                 millis(ages, 100),
                 millis(probes, 50),
+                millis(probes, 99),
                 millis(probes, 100),
                 measured.misses(),
                 measured.counted(Measurements.BIASED_ANSWERS));

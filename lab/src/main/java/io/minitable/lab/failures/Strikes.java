@@ -37,6 +37,7 @@ final class Strikes {
         SLOW_DISK,
         LOSSY_SERVER,
         ALL_STARVED,
+        STARVED_TEAM,
         TABLET,
         CONTROLLER,
         SAMPLE,
@@ -72,6 +73,12 @@ final class Strikes {
                 names = "--spare-core",
                 description = "Where a tablet server is starved. Nothing else should run there.")
         int spareCore;
+
+        @Option(names = "--starving-loops", description = "Busy loops on the core of a team's starved machine.")
+        int starvingLoops = 6;
+
+        @Option(names = "--teammate-loops", description = "Those on each of its teammates' cores.")
+        int teammateLoops = 3;
     }
 
     Strikes(LocalCluster cluster, String tableName, Options options, PhaseTable table, AgeProbe probe) {
@@ -99,6 +106,7 @@ final class Strikes {
                         node -> machines.delayingSyncs(List.of(node), Duration.ofMillis(90), this::rest));
             case LOSSY_SERVER -> makeLate("loses 10%", node -> Machines.losingPackets(node, 10, this::rest));
             case ALL_STARVED -> measureWithElections("all are starved", () -> Machines.starvingAll(this::rest));
+            case STARVED_TEAM -> starveATeam();
             case TABLET -> pauseKillAndSlow(RoleName.TABLET);
             case CONTROLLER -> pauseKillAndSlow(RoleName.CONTROLLER);
             case SAMPLE -> pauseKillAndSlow(RoleName.SAMPLE);
@@ -114,8 +122,13 @@ final class Strikes {
     }
 
     private void measureCalm() throws IOException, SQLException, InterruptedException {
+        measureWithStages("no fault", this::rest);
+    }
+
+    private void measureWithStages(String phase, PhaseTable.Step step)
+            throws IOException, SQLException, InterruptedException {
         Stages stages = new Stages(cluster);
-        table.measure("no fault", this::rest);
+        table.measure(phase, step);
         stages.print();
     }
 
@@ -141,6 +154,31 @@ final class Strikes {
         table.measure(phase, step);
         double elections = Stages.events(cluster.nodes(), "elected") - before;
         table.measure("  after %.0f elections".formatted(elections), this::rest);
+    }
+
+    /**
+     * Each zone's tablet servers share one core, as if it were their machine. One is starved, and then the two others lack the CPU for its
+     * leaders. At last one of those is paused, so that every majority needs the starved one.
+     */
+    private void starveATeam() throws IOException, SQLException, InterruptedException {
+        try (ZoneCores zones = new ZoneCores(cluster, options.spareCore)) {
+            rest();
+            measureCalm();
+            Machines.beside(zones.busyLoops(options.starvingLoops, 0), () -> {
+                measureWithStages("a machine is starved", this::rest);
+                Machines.beside(zones.busyLoops(options.teammateLoops, 1, 2), () -> {
+                    measureWithStages("  its teammates lack CPU", this::rest);
+                    measureWithStages("    it lasts", this::rest);
+                });
+                measureWithStages("  they have it again", this::rest);
+                Machines.pausing(zones.servers(1), () -> {
+                    table.measure("  a zone is paused", this::rest);
+                    table.measure("    it lasts", this::rest);
+                });
+                measureWithStages("  the zone wakes", this::rest);
+            });
+            measureWithStages("  all have their cores", this::rest);
+        }
     }
 
     private void pauseKillAndSlow(RoleName role) throws IOException, SQLException, InterruptedException {
