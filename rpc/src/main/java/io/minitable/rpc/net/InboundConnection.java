@@ -6,9 +6,11 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.Urgency;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -33,10 +35,12 @@ final class InboundConnection extends Connection {
     private final Map<Integer, Service<?, ?>> services;
     private final ThreadLoop ioLoop;
     private final Claim unsent;
+    private final ClientLine.Place place;
 
     /** Until it first has much to send. Watching for a stall costs something at each read and write. */
     private @Nullable ChannelPipeline unwatched;
 
+    private @Nullable Channel reader;
     private long unsentBytes;
     private long spokeNanos;
 
@@ -44,7 +48,9 @@ final class InboundConnection extends Connection {
     record Service<Q extends MessageLite, R extends MessageLite>(
             Method<Q, R> method, ThreadLoop loop, Function<Q, CompletableFuture<R>> handler) {}
 
-    InboundConnection(Map<Integer, Service<?, ?>> services, ThreadLoop ioLoop, MemoryAccount memory) {
+    InboundConnection(
+            Map<Integer, Service<?, ?>> services, ThreadLoop ioLoop, ClientLine clients, MemoryAccount memory) {
+        this.place = clients.new Place(this::pace);
         this.unsent = memory.claim(Use.REPLIES);
         this.services = services;
         this.ioLoop = ioLoop;
@@ -54,6 +60,7 @@ final class InboundConnection extends Connection {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         unwatched = context.pipeline();
+        reader = context.channel();
     }
 
     /** The replies that a stopped caller never takes would leave no room for those of others. */
@@ -88,6 +95,7 @@ final class InboundConnection extends Connection {
 
     private <Q extends MessageLite, R extends MessageLite> void dispatch(Service<Q, R> service, Frame frame)
             throws IOException {
+        int frameBytes = frame.body().readableBytes();
         Q request;
         try {
             request = service.method.parseRequest(frame.message());
@@ -99,7 +107,8 @@ final class InboundConnection extends Connection {
             }
             return;
         }
-        noteRequest(service.method.urgency().apply(request));
+        Urgency urgency = service.method.urgency().apply(request);
+        noteRequest(urgency);
         if (frame.kind() == Frame.ONE_WAY) {
             service.loop.runSoon(() -> {
                 var _ = service.handler.apply(request);
@@ -107,6 +116,14 @@ final class InboundConnection extends Connection {
             return;
         }
         long callId = frame.callId();
+        if (service.method.isForClients() && urgency != Urgency.HIGH) {
+            place.begin(() -> call(service, callId, request), frameBytes);
+        } else {
+            call(service, callId, request);
+        }
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void call(Service<Q, R> service, long callId, Q request) {
         service.loop.runSoon(() -> CompletableFuture.completedFuture(request)
                 .thenCompose(service.handler)
                 .thenApply(Switchboard::requireSendable)
@@ -137,9 +154,13 @@ final class InboundConnection extends Connection {
         });
     }
 
-    /** On a slow link the caller's ping waits behind its requests, and it would take that for silence. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        breakSilence();
+    }
+
+    /** On a slow link or in the line, the caller's ping waits behind its requests, and it would take that for silence. */
+    private void breakSilence() {
         long nowNanos = ioLoop.nanoTime();
         if (nowNanos - spokeNanos >= OutboundConnection.CHECK_INTERVAL.toNanos()) {
             spokeNanos = nowNanos;
@@ -147,9 +168,24 @@ final class InboundConnection extends Connection {
         }
     }
 
-    /** A caller that does not take its answers gets to ask nothing more. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
+        pace();
+    }
+
+    /** A caller gets to ask nothing more while it does not take its answers, or has enough requests waiting. */
+    private void pace() {
+        if (reader != null) {
+            reader.config().setAutoRead(reader.isWritable() && !place.isFull());
+        }
+        if (place.isFull()) {
+            breakSilence();
+        }
+    }
+
+    @Override
+    void close(String reason) {
+        place.leave();
+        super.close(reason);
     }
 }

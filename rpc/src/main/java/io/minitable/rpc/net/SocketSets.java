@@ -41,11 +41,17 @@ final class SocketSets implements IoHandler {
     /** Those that may be in the wrong set. They move between readings, never during one. */
     private final List<Member> misplaced = new ArrayList<>();
 
+    private final ClientLine clients = new ClientLine(System::nanoTime);
+
     private boolean takesTurns;
 
     SocketSets(ThreadAwareExecutor thread) {
         this.prompt = Transport.BEST.handlers().newHandler(thread);
         this.waiting = Transport.BEST.handlers().newHandler(thread);
+    }
+
+    ClientLine clients() {
+        return clients;
     }
 
     /** Null unless the channel is registered with this thread. */
@@ -71,7 +77,8 @@ final class SocketSets implements IoHandler {
             misplaced.get(i).move();
         }
         misplaced.clear();
-        return prompt.run(context);
+        clients.beginPass();
+        return prompt.run(clients.isSpent() ? WITHOUT_SLEEP : context);
     }
 
     @Override

@@ -91,7 +91,8 @@ final class Switchboard {
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(Connection.pipeline(
                         certificates == null ? null : certificates.forNodeServer(),
-                        () -> new InboundConnection(services, ioLoop, memory)))
+                        () -> new InboundConnection(
+                                services, ioLoop, ioThread.sockets().clients(), memory)))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {

@@ -41,8 +41,8 @@ class SlowLinkTest {
 
     @Test
     void aServerSaysThatARequestIsArriving() {
-        EmbeddedChannel channel =
-                beginAFrame(new InboundConnection(Map.of(), (ThreadLoop) process.loop(), process.memory()));
+        EmbeddedChannel channel = beginAFrame(new InboundConnection(
+                Map.of(), (ThreadLoop) process.loop(), new ClientLine(System::nanoTime), process.memory()));
 
         Futures.await(process.loop().after(OutboundConnection.CHECK_INTERVAL));
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[1]));

@@ -28,8 +28,8 @@ class UnsentRepliesTest {
     private final ProcessEnvironment process = ProcessEnvironment.start(
             NodeRef.getDefaultInstance(), Settings.defaults(), new SimpleMeterRegistry(), (_, _) -> {});
     private final List<ChannelPromise> unsent = new ArrayList<>();
-    private final InboundConnection connection =
-            new InboundConnection(Map.of(), (ThreadLoop) process.loop(), process.memory());
+    private final InboundConnection connection = new InboundConnection(
+            Map.of(), (ThreadLoop) process.loop(), new ClientLine(System::nanoTime), process.memory());
     private final EmbeddedChannel channel = new EmbeddedChannel(
             new ChannelOutboundHandlerAdapter() {
                 @Override
