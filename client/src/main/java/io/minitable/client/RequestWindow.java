@@ -61,6 +61,9 @@ final class RequestWindow {
      */
     private int allowanceBytes = WriteQueues.MAX_REQUEST_BYTES;
 
+    /** Those that the tablet was too busy for, and that have not finished. Until they have, later writes gather for one request. */
+    private int refusedRequests;
+
     /** The first and the last request that have a parked write, or 0. */
     private long firstParked;
 
@@ -95,6 +98,7 @@ final class RequestWindow {
 
         private final CompletableFuture<Void> gone = new CompletableFuture<>();
         private final List<Long> idsGivenUp = new ArrayList<>();
+        private boolean wasRefused;
         private boolean finished;
 
         private Request(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
@@ -201,15 +205,17 @@ final class RequestWindow {
     }
 
     boolean hasRoom() {
-        return requests.size() < MAX_REQUESTS && bytes < Math.min(ENOUGH_BYTES, allowanceBytes);
+        return refusedRequests == 0 && requests.size() < MAX_REQUESTS && bytes < Math.min(ENOUGH_BYTES, allowanceBytes);
     }
 
     int allowanceBytes() {
         return allowanceBytes;
     }
 
-    /** Notes that the tablet was too busy for a request of this size. */
-    void noteRefused(int requestBytes) {
+    /** Notes that the tablet was too busy for an attempt of this size. */
+    void noteRefused(Request request, int requestBytes) {
+        refusedRequests += request.wasRefused ? 0 : 1;
+        request.wasRefused = true;
         allowanceBytes = Math.clamp(requestBytes / 2, LEAST_ALLOWANCE_BYTES, allowanceBytes);
     }
 
@@ -241,6 +247,7 @@ final class RequestWindow {
 
     void finish(Request request) {
         request.finished = true;
+        refusedRequests -= request.wasRefused ? 1 : 0;
         Request unfinished = firstUnfinished();
         long leavingBelow = unfinished == null ? Long.MAX_VALUE : unfinished.sequence;
         if (lastParked >= leavingBelow) {

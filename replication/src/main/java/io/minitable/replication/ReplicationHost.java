@@ -125,6 +125,9 @@ public interface ReplicationHost<R> {
     /** The mean time of the log's syncs since the last call, with any that is under way. */
     Duration takeSyncTime();
 
+    /** The longest that an entry would take to commit on servers with nothing else to do, by the last sync and the farthest peer. */
+    long unloadedCommitNanos();
+
     /** For how long a write of the log has hung, or zero. Meanwhile the node is silent to its peers. */
     Duration hungFor();
 

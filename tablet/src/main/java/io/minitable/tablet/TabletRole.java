@@ -102,6 +102,7 @@ public final class TabletRole implements Role {
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         ticker = new Ticker(environment.loop(), cluster, replicas, host, settings);
         host.watchForStalls();
+        replicas.writeWindow().allowFor(host::unloadedCommitNanos);
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
         recollections = new Recollections(environment, cluster, replicas, keeper, abandonments);
         recollections.start();

@@ -386,6 +386,12 @@ public final class Host<R> implements ReplicationHost<R> {
         return surroundings.sharedLog().takeSyncTime();
     }
 
+    /** An entry may wait for an earlier append and then for its own, and each of those for the sync under way and then for its own. */
+    @Override
+    public long unloadedCommitNanos() {
+        return 2 * (peers.farthestNanos() + 2 * surroundings.sharedLog().lastSyncNanos());
+    }
+
     @Override
     public Duration hungFor() {
         return surroundings.sharedLog().hungFor();

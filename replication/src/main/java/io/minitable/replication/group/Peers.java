@@ -46,9 +46,11 @@ final class Peers {
     private final Map<Long, Long> heardTicks = new HashMap<>();
 
     private final Map<Long, RoundTicks> roundTicks = new HashMap<>();
+    private final Map<Long, Distance> distances = new HashMap<>();
     private final Set<Long> fenced;
     private Map<Long, NodeRef> members = Map.of();
     private boolean membersAreStale = true;
+    private long farthestNanos;
     private long wantedFloor;
     private long announcedFloor;
     private Ticket storedTicket;
@@ -99,6 +101,8 @@ final class Peers {
         Rounds.Finding finding = outbox.rounds().receive(batch);
         if (outbox.rounds().with(senderId) > round) {
             roundTicks.put(senderId, new RoundTicks(roundTicks(senderId).ended(), ticker.now()));
+            long nowNanos = surroundings.environment().loop().nanoTime();
+            distances.computeIfAbsent(senderId, _ -> new Distance(nowNanos)).endRound(batch.getBeat(), nowNanos);
         }
         if (finding == Rounds.Finding.REWOUND) {
             onRewound.accept(batch.getSender().getName());
@@ -136,6 +140,11 @@ final class Peers {
         return members.values();
     }
 
+    /** The longest {@link Distance} of a member, as of the last tick. */
+    long farthestNanos() {
+        return farthestNanos;
+    }
+
     /** Tells all members that the floor has reached this time, once that is synced. Call it again after each sync. */
     void announceFloor(long time) {
         wantedFloor = Math.max(wantedFloor, time);
@@ -167,6 +176,9 @@ final class Peers {
                             .toList(),
                     surroundings.selfId());
         }
+        distances.keySet().removeIf(id -> !isMember(id) || isSilent(id));
+        farthestNanos =
+                distances.values().stream().mapToLong(Distance::nanos).max().orElse(0);
         if (ticker.now() % GREETING_TICKS == 0) {
             outbox.greetNeglected(members.values());
         }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts a leader's work into its log. The requests of one turn of its node share an entry, and so do those that arrive
  * while the most entries allowed are in flight, so entries grow with the load. A request first waits, in its
- * place in line, for the rows that it depends on.
+ * place in line, for the rows that it depends on, and for room in the node's {@link WriteWindow}.
  */
 public final class Proposer {
     private static final int ENTRY_BYTES = 512 << 10;
@@ -74,6 +74,8 @@ public final class Proposer {
     private final LogDelay delay = new LogDelay();
     private final RandomGenerator random;
     private final ProposalTurns turns;
+    private final WriteWindow window;
+    private final Runnable askAgain = this::drain;
     private final NodeTime time;
     private final StoreKeeper keeper;
     private final Replica replica;
@@ -103,6 +105,7 @@ public final class Proposer {
     Proposer(
             Environment environment,
             ProposalTurns turns,
+            WriteWindow window,
             NodeTime time,
             StoreKeeper keeper,
             Replica replica,
@@ -110,6 +113,7 @@ public final class Proposer {
         this.loop = environment.loop();
         this.random = environment.random();
         this.turns = turns;
+        this.window = window;
         this.time = time;
         this.keeper = keeper;
         this.replica = replica;
@@ -317,7 +321,8 @@ public final class Proposer {
                     && inFlight.size() < WRITE_ENTRIES_IN_FLIGHT
                     && isNextLoaded()
                     && keeper.takesNewWork()
-                    && replica.group().room() == Room.ENOUGH) {
+                    && replica.group().room() == Room.ENOUGH
+                    && window.admits(askAgain)) {
                 if (waitsForClock()) {
                     return;
                 }
@@ -359,8 +364,9 @@ public final class Proposer {
                 .setCountsCells(true);
         List<Waiting> packed = new ArrayList<>();
         int bytes = 0;
+        int weight = 0;
         long nowMicros = deadlines.nowMicros();
-        while (bytes < ENTRY_BYTES && isNextLoaded()) {
+        while (bytes < ENTRY_BYTES && weight < window.entryWeight() && isNextLoaded()) {
             Waiting next = waiting.removeFirst();
             if (WriteDeadlines.isLate(next.request(), nowMicros)) {
                 next.result().complete(new WriteResult.Late(nowMicros));
@@ -368,12 +374,14 @@ public final class Proposer {
                 packed.add(next);
                 command.addWrites(next.request());
                 bytes += next.request().getSerializedSize();
+                weight += WriteWindow.weightOf(next.request());
             }
         }
         if (packed.isEmpty()) {
             return;
         }
         CompletableFuture<List<WriteResult>> commit = propose(command);
+        window.track(weight, commit);
         deadlines.track(command.getWritesList(), commit);
         long answerNanos = counted.answerNanos();
         if (bytes < LARGE_BYTES) {

@@ -88,7 +88,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.clock = clock;
         this.keeper = keeper;
         this.tablet = tablet;
-        this.proposer = new Proposer(environment, turns, replicas.time(), keeper, this, replicas::clusterVersion);
+        this.proposer = new Proposer(
+                environment, turns, replicas.writeWindow(), replicas.time(), keeper, this, replicas::clusterVersion);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
         this.commits = new CommitProposer(environment.loop(), turns, replicas, this);
     }

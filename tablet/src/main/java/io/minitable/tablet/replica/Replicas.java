@@ -69,6 +69,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final Store store;
     private final TransferPace pace;
     private final ProposalTurns turns;
+    private final WriteWindow writeWindow;
     private final Worker sender;
     private final DrainTurns drainTurns;
     private final HeardCommits heardCommits = new HeardCommits();
@@ -102,6 +103,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.store = keeper.store();
         this.pace = new TransferPace(environment, keeper);
         this.turns = new ProposalTurns(environment, clock, settings.proposalInterval());
+        this.writeWindow = new WriteWindow(environment.loop(), environment.meters());
         keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
@@ -112,6 +114,10 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.mender = new Mender(environment, this, store);
         mender.serve();
         this.peerChecks = new PeerChecks(environment, cluster, this);
+    }
+
+    public WriteWindow writeWindow() {
+        return writeWindow;
     }
 
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
