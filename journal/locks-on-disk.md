@@ -56,3 +56,16 @@ Until then any tablet server or controller may be of 0.5, so a gateway has only 
 
 The swap has to choose the timestamp, or wait for one that is held. Both are the atomic commit that `finish_upgrade` turns on. Gateways of 0.5 also reload in their own way until then, so no change to 0.6 could end the fault.
 The first and third rows were tried in the simulator, on today's code with only those commands. The others were worked out from the code of both releases.
+
+### The third attempt: the keeper holds the watermark
+
+The last row had been given up too soon. It cannot help while a controller of 0.5 leads, but that is the first minutes of an upgrade, and the wait for `finish_upgrade` can be days. Nor does it need a third write of each row, or any change to gateways: those of both releases mark the successor with `succeeds_id`.
+
+So under cluster version 0.5, the keeper raises no watermark of a table that has a successor. Every row is stamped after the successor is made, and so above the old table's last watermark. The mark is in the catalog, so a new leader holds it too, and the sweep of a dead gateway's hidden tables ends the hold.
+`finish_upgrade` would end it early, since atomic reloads have successors too. The controllers therefore refuse a lone swap under version 0.6, with `40001`, and the block is run again atomically.
+
+**What it costs.** The table's samples are stale while the successor fills, which is why [0.5 did not hold them](bugs/reload-stops-halfway.md). A reload that takes longer than `max_staleness` has that table's panels refused, but only during an upgrade. We chose the refusal over the wrong answer.
+`ReloadedSamplesTest` had a row 10 s below a watermark that lacked it, and now passes, also across changes of leader.
+
+**Beside a leading controller of 0.5 it cannot be done.** The stamps must be right when the swap commits, since the gateway may die then and no server of 0.5 would finish the work. So the old watermark must stand still from before the first stamp, by something that also ends without the gateway.
+The commands of 0.5 that stop it are the seal, a merge's freeze and `drop_sample`, and none ends by itself. A fence does, but stops no ticks. A backup's kind of write chooses its own stamp, but one in the future would show rows before their time. Gateways therefore still write each row again after the swap.

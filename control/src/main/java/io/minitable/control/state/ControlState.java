@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Gate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
@@ -381,6 +382,7 @@ public final class ControlState {
                 if (command.getChangeCatalog().getChange().hasBlock()) {
                     result.setCommitTimestamp(blocks.apply(command.getChangeCatalog()));
                 } else {
+                    requireNoLateSwap(command.getChangeCatalog().getChange());
                     result.setId(changes.apply(command.getChangeCatalog()));
                 }
             }
@@ -444,6 +446,15 @@ public final class ControlState {
         nodes.setDraining(command.getNodeId(), command.getDraining());
         if (!command.getDraining()) {
             catalog.readmit(command.getNodeId());
+        }
+    }
+
+    /** The keeper holds a watermark for a row-by-row reload only until the upgrade is finished, so it may have passed this one's rows. */
+    private void requireNoLateSwap(CatalogChange change) {
+        if (change.getSuccessorId() != 0 && Gate.ATOMIC_COMMITS.isOpenAt(catalog().clusterVersion())) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "the upgrade was finished while the table was being reloaded",
+                    "Nothing was changed. Run the transaction again.");
         }
     }
 

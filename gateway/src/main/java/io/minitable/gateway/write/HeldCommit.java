@@ -102,8 +102,8 @@ public final class HeldCommit {
     }
 
     /**
-     * The same, to a table that is out of sight until the swap. The watermark of its name has passed the times of the filling without
-     * its rows, so they then get later ones, unless they have been written since.
+     * The same, to a table that is out of sight until the swap. A keeper of 0.5 lets the watermark of its name pass the times of the
+     * filling without its rows, so they then get later ones, unless they have been written since.
      */
     public static void fillAndSwap(StatementContext context, Target target, Runnable swap) {
         try (Spool restamps = Spool.of(context)) {

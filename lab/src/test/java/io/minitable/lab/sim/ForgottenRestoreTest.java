@@ -53,7 +53,7 @@ class ForgottenRestoreTest {
 
     @Test
     void thoseThatGoBackToTheMiddleOfAReloadRecallThatItsTableIsInService() {
-        SampleScene scene = new SampleScene(1, Map.of(), "100%");
+        SampleScene scene = SampleScene.beforeUpgrade(1, Map.of(), "100%");
         String successor = new TemporaryName(1, 1, SampleScene.TABLE).toString();
         ControlClient reload = scene.cluster.control().meaning(scene.table());
         scene.world.await(reload.createLike(SampleScene.TABLE, successor));

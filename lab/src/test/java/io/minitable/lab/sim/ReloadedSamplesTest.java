@@ -1,5 +1,12 @@
 package io.minitable.lab.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.minitable.protocol.NodeRole;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.core.Build;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.client.ClientOptions;
@@ -20,10 +27,9 @@ import org.junit.jupiter.api.Test;
 class ReloadedSamplesTest {
     private static final long FRESH_MILLIS = 5_000;
 
-    private final SampleScene scene = new SampleScene(1, Map.of(), "100%");
-
     @Test
     void theyStayFreshWhileTheSuccessorFills() {
+        var scene = new SampleScene(1, Map.of(), "100%");
         scene.runSeconds(20);
         assertThat(scene.ageMillis()).isLessThan(FRESH_MILLIS);
 
@@ -34,34 +40,84 @@ class ReloadedSamplesTest {
         assertThat(scene.ageMillis()).as("the age during the filling").isLessThan(FRESH_MILLIS);
     }
 
-    /** It does what a gateway does that reloads a table before the upgrade is finished, and dies just after the swap. */
+    /** The gateway dies just after the swap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void beforeTheUpgradeNoWatermarkHasPassedTheRowsThatTheSwapShows(boolean keeperChanges) {
+        var reload = new RowByRowReload();
+        if (keeperChanges) {
+            for (SimulatedNode controller : reload.scene.cluster.nodes(NodeRole.CONTROLLER)) {
+                controller.restart();
+                reload.scene.cluster.awaitHealthy();
+            }
+        }
+        reload.scene.runSeconds(10);
+        long passed = reload.scene.watermark();
+
+        reload.swap();
+
+        long stamped = reload.timestampOfRow();
+        assertThat(stamped).as("a row's time, against a watermark that lacked it").isGreaterThan(passed);
+        reload.scene.cluster.await("a watermark that has the row", () -> reload.scene.watermark() >= stamped);
+    }
+
     @Test
-    @KnownBug(
-            value =
-                    "A row-by-row reload's rows have the times of the filling until the gateway has written them again.",
-            failsWith = "a row's time, against a watermark that lacked it")
-    void noWatermarkHasPassedTheRowsThatTheSwapShows() {
-        var client = MinitableClient.on(
+    void theyAreFreshAgainOnceSuchAReloadIsGivenUp() {
+        var reload = new RowByRowReload();
+        reload.scene.runSeconds(10);
+        assertThat(reload.scene.status().getHoldback().getExplanation()).contains("being reloaded");
+
+        reload.scene.world.await(reload.scene.cluster.control().dropTable(RowByRowReload.HIDDEN));
+        reload.scene.runSeconds(2);
+
+        assertThat(reload.scene.ageMillis()).isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    void suchAReloadFailsIfTheUpgradeIsFinishedFirst() {
+        var reload = new RowByRowReload();
+        long tableId = reload.scene.table().id();
+
+        reload.scene.world.await(reload.scene.cluster.control().finishUpgrade(Build.NEWEST));
+
+        assertThatThrownBy(reload::swap)
+                .isInstanceOfSatisfying(
+                        MinitableException.class,
+                        refusal -> assertThat(refusal.state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+        assertThat(reload.scene.table().id()).isEqualTo(tableId);
+    }
+
+    /** Does what a gateway of either release does before the upgrade is finished. It begins with the successor filled. */
+    private static final class RowByRowReload {
+        static final String HIDDEN = new TemporaryName(1, 1, SampleScene.TABLE).toString();
+
+        final SampleScene scene = SampleScene.beforeUpgrade(1, Map.of(), "100%");
+        private final MinitableClient client = MinitableClient.on(
                 scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS);
-        ControlClient controllers = scene.cluster.control().meaning(scene.table());
-        String name = new TemporaryName(1, 1, SampleScene.TABLE).toString();
-        scene.world.await(controllers.createLike(SampleScene.TABLE, name));
-        Table successor = scene.world.await(client.tableAsync(name));
-        scene.world.await(successor.put(List.of(-1L, 0L)));
-        scene.runSeconds(5);
-        long passed = scene.watermark();
+        private final ControlClient controllers = scene.cluster.control().meaning(scene.table());
+        private final Table successor;
 
-        scene.world.await(controllers.succeededBy(successor.id()).truncateTable(SampleScene.TABLE));
+        RowByRowReload() {
+            scene.world.await(controllers.createLike(SampleScene.TABLE, HIDDEN));
+            successor = scene.world.await(client.tableAsync(HIDDEN));
+            scene.world.await(successor.put(List.of(-1L, 0L)));
+        }
 
-        Row row =
-                scene.world.await(client.table(scene.table()).get(Key.of(-1L))).orElseThrow();
-        assertThat(row.commitTimestamp())
-                .as("a row's time, against a watermark that lacked it")
-                .isGreaterThan(passed);
+        void swap() {
+            scene.world.await(controllers.succeededBy(successor.id()).truncateTable(SampleScene.TABLE));
+        }
+
+        long timestampOfRow() {
+            return scene.world
+                    .await(client.table(scene.table()).get(Key.of(-1L)))
+                    .orElseThrow()
+                    .commitTimestamp();
+        }
     }
 
     @Test
     void aWaitForTheWatermarkEndsWithItsTable() {
+        var scene = new SampleScene(1, Map.of(), "100%");
         scene.runSeconds(20);
         long tableId = scene.table().id();
         var reader = new WatermarkReader(

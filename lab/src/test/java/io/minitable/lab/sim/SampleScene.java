@@ -1,5 +1,7 @@
 package io.minitable.lab.sim;
 
+import io.minitable.core.Build;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +23,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
@@ -58,6 +61,33 @@ final class SampleScene {
     }
 
     SampleScene(World world, int tabletServers, int tablets, Map<String, String> overrides, String... rates) {
+        this(world, tabletServers, tablets, overrides, _ -> {}, rates);
+    }
+
+    /** Under the last release's cluster version. A first leader begins with that if its folder belongs to a cluster already. */
+    static SampleScene beforeUpgrade(int tablets, Map<String, String> overrides, String... rates) {
+        Consumer<SimulatedCluster> joinOnceFounded = cluster -> {
+            VirtualNetwork network = cluster.world().network();
+            // They found their group and elect a leader, whose first command waits for the others' dates.
+            network.hold(packet -> packet.message() instanceof ProbeControllerResponse probe && probe.getHasHistory());
+            cluster.world().runFor(Duration.ofSeconds(3));
+            cluster.nodes(NodeRole.CONTROLLER).forEach(node -> node.process().execute(() -> {
+                var _ = node.agent().join(1);
+            }));
+            network.release();
+        };
+        var scene = new SampleScene(new World(1), 4, tablets, overrides, joinOnceFounded, rates);
+        assertThat(scene.cluster.catalog().clusterVersion()).isEqualTo(Build.CURRENT.oldest());
+        return scene;
+    }
+
+    private SampleScene(
+            World world,
+            int tabletServers,
+            int tablets,
+            Map<String, String> overrides,
+            Consumer<SimulatedCluster> atStart,
+            String... rates) {
         this.world = world;
         network = world.network();
         deliveries = new Deliveries(network);
@@ -65,6 +95,7 @@ final class SampleScene {
                 Map.of("sample.retention", "2s", "sample.fold_interval", "500ms", "controller.balance", "off"));
         settings.putAll(overrides);
         cluster = new SimulatedCluster(world, settings, tabletServers, 2);
+        atStart.accept(cluster);
         cluster.awaitHealthy();
         workload = new Workload(cluster);
         client = MinitableClient.on(cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS);
