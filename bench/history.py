@@ -94,8 +94,10 @@ class Run:
         for number in range(TIMES):
             with self.timed("calm"):
                 time.sleep(8)
+            # Periods count from 1970, so one of this length has just begun.
+            every = f"{int(time.time()) - 1} seconds"
             with self.timed("a later time" if number else "the first time"):
-                self.keep_history(sql, "1000 days", "10000 days")
+                self.keep_history(sql, every, "36500 days")
             sql.execute("CALL minitable.stop_history('pages')")
             for phase in ("trend after a new time", "trend again", "trend again", "trend again"):
                 with self.timed(phase):

@@ -66,6 +66,7 @@ So the default pace is now `8MB`, at which 40 million narrow rows take about an 
 
 - A `REPEATABLE READ` block rebuilt each table's binding, and dropped the mark that it is a history. It was then read as the source, unscaled, and nothing refused writes. Trying each kind of statement by hand found it, minutes after the tests had passed. Reads and writes now also check the catalog.
 - The history of a table without a key has its hidden column second in the key, which broke `pg_index` for every table.
+- A history that resumed took a time at once, also in a period that had one, so a count for that day doubled. A tester (a model) found it. The tests had used just that to get their times, and now choose an `every` whose second period has just begun.
 
 ## Evidence
 

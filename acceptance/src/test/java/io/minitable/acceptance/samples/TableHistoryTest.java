@@ -74,9 +74,18 @@ class TableHistoryTest {
         return "CALL minitable.keep_history('%s', '50%%', every => '3650 days', keep => '36500 days')".formatted(table);
     }
 
-    /** A history that resumes takes a time at once. */
     private static void keepAnother(String table) throws SQLException {
-        cluster.execute("CALL minitable.stop_history('%s')".formatted(table), keep(table));
+        cluster.execute("CALL minitable.stop_history('%s')".formatted(table));
+        resumeInANewPeriod(table, true);
+    }
+
+    /** Periods count from 1970, so the second of these begins just after the last time, and lasts for decades. */
+    private static void resumeInANewPeriod(String table, boolean waits) throws SQLException {
+        String seconds = cluster.value("""
+                SELECT extract(epoch FROM max(as_of)) + 0.001 FROM minitable.history_times
+                WHERE history_name = '%s_history' AND state <> 'missed'""".formatted(table));
+        cluster.execute("CALL minitable.keep_history('%s', '50%%', '%s seconds', '36500 days', wait => %s)"
+                .formatted(table, seconds, waits));
     }
 
     private static List<String> times(String table, String state) throws SQLException {
@@ -169,7 +178,8 @@ class TableHistoryTest {
     @Test
     void nobodyWritesItOrTakesItForTheSource() throws SQLException {
         create("docs");
-        cluster.execute(keep("docs"));
+        cluster.execute(keep("docs"), "CALL minitable.stop_history('docs')", keep("docs"));
+        assertThat(times("docs", "kept")).as("the times of one period").hasSize(1);
         List<List<String>> rows = rowsOf("docs_history");
 
         for (String change : List.of(
@@ -253,7 +263,7 @@ class TableHistoryTest {
                 "DROP TABLE loads_history CASCADE",
                 "CALL minitable.restore('%s', table_name => 'loads_history')".formatted(location));
         awaitRows("loads_history", all);
-        cluster.execute(keep("loads"));
+        resumeInANewPeriod("loads", true);
         assertThat(times("loads", "kept")).hasSize(4);
         assertAuditIsClean("loads_history");
     }
@@ -330,8 +340,7 @@ class TableHistoryTest {
             assertThat(query("minitable", trend)).containsOnly(List.of(count));
             return times("visits", "kept").stream().noneMatch(old::contains);
         });
-        cluster.execute("CALL minitable.stop_history('visits')");
-        cluster.execute(keep("visits"));
+        keepAnother("visits");
         String keptRows = "SELECT sum(sample_rows) FROM minitable.history_times WHERE history_name = 'visits_history'";
         String storedRows = "SELECT max(rows_checked) FROM minitable.audit('visits_history')";
         await().atMost(PATIENCE).until(() -> cluster.value(storedRows).equals(cluster.value(keptRows)));
@@ -388,7 +397,8 @@ class TableHistoryTest {
         cluster.execute(keep("undone"), "ALTER SYSTEM SET gateway.history_bytes_per_second = '16kB'");
         String stored = "SELECT max(rows_checked) FROM minitable.audit('undone_history')";
         long rowsOfATime = Long.parseLong(cluster.value(stored));
-        cluster.execute("CALL minitable.stop_history('undone')", keep("undone").replace(")", ", wait => false)"));
+        cluster.execute("CALL minitable.stop_history('undone')");
+        resumeInANewPeriod("undone", false);
         await().atMost(PATIENCE).until(() -> Long.parseLong(cluster.value(stored)) > rowsOfATime);
 
         List<LocalNode> servers = cluster.nodes(RoleName.TABLET);

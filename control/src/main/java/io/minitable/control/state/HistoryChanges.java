@@ -91,11 +91,12 @@ record HistoryChanges(CatalogStore store) {
         return SampleBands.rebuilt(Messages.withSamples(history, samples), store::nextId).toBuilder();
     }
 
-    /** One that starts or resumes is due at once. */
+    /** One that starts or resumes is due at once, unless the period has a time. With two, a total by period would count most rows twice. */
     private static TableHistory.Builder scheduled(TableHistory before, TableHistory asked, long nowMicros) {
         var next = new KeptTimes(asked);
+        long lastKept = new KeptTimes(before).at(Long.MAX_VALUE).last();
         long dueAt = before.getSource().isEmpty()
-                ? nowMicros
+                ? Math.max(nowMicros, lastKept == 0 ? 0 : next.periodOf(lastKept) + asked.getEveryMicros())
                 : before.getDueAt() <= nowMicros || before.getEveryMicros() == asked.getEveryMicros()
                         ? before.getDueAt()
                         : next.periodOf(nowMicros) + asked.getEveryMicros();

@@ -72,6 +72,21 @@ class HistoryChangesTest {
     }
 
     @Test
+    void oneThatResumesTakesNoSecondTimeInAPeriod() throws Exception {
+        TableHistory schedule = kept().history();
+        keep(160);
+
+        reschedule(TableHistory.getDefaultInstance(), 170);
+        reschedule(schedule, 180);
+        assertThat(begin(190)).isEqualTo(OVERTAKEN);
+
+        reschedule(TableHistory.getDefaultInstance(), 195);
+        reschedule(schedule, 320);
+        keep(320);
+        assertThat(times()).containsExactly(160L, 320L);
+    }
+
+    @Test
     void anOvertakenCopyIsNeverKeptAndItsRowsNeverCount() throws Exception {
         keep(160);
         assertThat(begin(190)).as("a second time in one period").isEqualTo(OVERTAKEN);
@@ -213,6 +228,13 @@ class HistoryChangesTest {
     private void keep(long asOf, ValueRange... sizes) throws InvalidProtocolBufferException {
         assertThat(begin(asOf)).isEmpty();
         assertThat(finish(asOf, sizes)).isEmpty();
+    }
+
+    private void reschedule(TableHistory schedule, long nowMicros) throws InvalidProtocolBufferException {
+        ChangeHistory.Builder asked =
+                ChangeHistory.newBuilder().setTableId(history().id()).setSchedule(schedule);
+        assertThat(change(CatalogChange.newBuilder().setChangeHistory(asked), nowMicros))
+                .isEmpty();
     }
 
     private ChangeHistory.Builder beginning(long asOf) {

@@ -42,6 +42,12 @@ record HistoryCalls(StatementContext context) {
         String name = nameFor(source);
         Optional<Catalog.Table> existing =
                 catalog.historyOf(source.name()).or(() -> catalog.table(name).filter(Catalog.Table::isHistory));
+        boolean resumes =
+                existing.map(KeptTimes::of).filter(KeptTimes::isStopped).isPresent();
+        long since = resumes
+                ? new KeptTimes(asked)
+                        .periodOf(context.services().cluster().clock().lowerBoundMicros())
+                : 0;
         if (existing.isPresent()) {
             schedule(existing.get(), asked);
         } else {
@@ -53,10 +59,6 @@ record HistoryCalls(StatementContext context) {
                             .build()));
         }
         if (waits) {
-            long since = existing.map(KeptTimes::of)
-                    .filter(KeptTimes::isStopped)
-                    .map(stopped -> stopped.latest() + 1)
-                    .orElse(0L);
             long id = historyOf(source).id();
             context.services().histories().awaitTime(id, since, context.cancellation());
         }
