@@ -181,9 +181,7 @@ final class SalvageCommand implements Callable<Integer> {
         try (ColumnShard store = ColumnStorage.inspect(file)) {
             TableSchema schema = withoutUnsampled(store.schema());
             printHeaderWithTimestamp(schema, out);
-            for (long bandId : store.floors().keySet()) {
-                store.scan(bandId, KeyRange.ALL, Long.MAX_VALUE, row -> printWithTimestamp(schema, row, out));
-            }
+            ShardRows.forEach(store, row -> printWithTimestamp(schema, row, out));
         }
     }
 

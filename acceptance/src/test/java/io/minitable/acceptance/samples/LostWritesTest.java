@@ -23,8 +23,9 @@ class LostWritesTest {
         try (TestCluster cluster = TestCluster.start(3, 1, Map.of())) {
             List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
             cluster.execute(
-                    "CREATE TABLE pages (id bigint PRIMARY KEY, title text)",
-                    "INSERT INTO pages VALUES (1, 'kept'), (2, 'kept')");
+                    "CREATE TABLE pages (id bigint PRIMARY KEY, title text, site bigint GENERATED ALWAYS AS (id / 2) STORED)",
+                    "INSERT INTO pages VALUES (1, 'kept'), (2, 'kept')",
+                    "CALL minitable.create_sample('pages', '100%', by => 'site')");
             cluster.createSamples("pages", "100%");
             servers.forEach(cluster::kill);
             for (LocalNode server : servers) {
@@ -51,8 +52,9 @@ class LostWritesTest {
                             .anyMatch(node ->
                                     node.fetch("/metrics").orElseThrow().contains("minitable_recent_losses 1.0")));
             assertThat(rowsSetAside(cluster.node("sample-1")))
-                    .startsWith("\"_commit_ts\",\"id\",\"heading\"")
-                    .anySatisfy(row -> assertThat(row).endsWith(",\"3\",\"lost\""));
+                    .startsWith("\"_commit_ts\",\"id\",\"heading\",\"site\"")
+                    .doesNotHaveDuplicates()
+                    .anySatisfy(row -> assertThat(row).endsWith(",\"3\",\"lost\",\"1\""));
         }
     }
 

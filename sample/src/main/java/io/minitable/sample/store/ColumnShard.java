@@ -200,6 +200,12 @@ public final class ColumnShard implements ShardStore {
         return ofEachBand(ColumnBand::savedFrontiers);
     }
 
+    public SortedMap<Long, HashBand> hashesByBand() {
+        SortedMap<Long, HashBand> hashes = new TreeMap<>();
+        bands.forEach((id, band) -> hashes.put(id, band.state().blocks().hashes()));
+        return hashes;
+    }
+
     private SortedMap<Long, KeyRangeMap<Long>> ofEachBand(Function<ColumnBand, KeyRangeMap<Long>> timestamps) {
         SortedMap<Long, KeyRangeMap<Long>> copies = new TreeMap<>();
         bands.forEach((id, band) -> copies.put(id, timestamps.apply(band).copy()));
