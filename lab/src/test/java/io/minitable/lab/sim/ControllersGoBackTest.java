@@ -20,6 +20,7 @@ import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.Messages;
 import io.minitable.simulation.World;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -95,12 +97,7 @@ class ControllersGoBackTest {
             take(step);
             cluster.world().runFor(Duration.ofMillis(cluster.world().random().nextInt(300)));
             if (step == copiedAfter) {
-                Stream.of(
-                                cluster.nodes(NodeRole.CONTROLLER),
-                                cluster.nodes(NodeRole.GATEWAY),
-                                List.of(cluster.operator()))
-                        .flatMap(List::stream)
-                        .forEach(node -> copies.put(node, node.backUp()));
+                copies.putAll(copyControllersAndGateways());
             }
         }
         Map<String, Long> backups = Map.copyOf(jobs.stored);
@@ -111,6 +108,36 @@ class ControllersGoBackTest {
         assertThat(jobs.stored).as("the backups").containsAllEntriesOf(backups);
         assertAllRows();
         assertThat(jobs.keeps()).as("the schedules' keeps").isEqualTo(keeps);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a schedule expires only the backups that the controllers remember",
+            failsWith = "the forgotten backups, long after their time")
+    void theBackupsThatAScheduleHasTakenSinceStillExpire() {
+        cluster = new SimulatedCluster(new World(1), Map.of("controller.balance", "off"), 3, 1);
+        cluster.awaitHealthy();
+        jobs = new ModelJobs(cluster);
+        schedule(6);
+        Map<SimulatedNode, SimulatedNode.Backup> copies = copyControllersAndGateways();
+        jobs.serveSeconds(10);
+        Map<String, Long> forgotten = Map.copyOf(jobs.stored);
+
+        goBack(copies);
+        jobs.serveUntil(BackupJob.Kind.DROP);
+        jobs.serveSeconds(30);
+
+        assertThat(jobs.stored.values())
+                .as("the forgotten backups, long after their time")
+                .doesNotContainAnyElementsOf(forgotten.values());
+    }
+
+    private Map<SimulatedNode, SimulatedNode.Backup> copyControllersAndGateways() {
+        Map<SimulatedNode, SimulatedNode.Backup> copies = new LinkedHashMap<>();
+        Stream.of(cluster.nodes(NodeRole.CONTROLLER), cluster.nodes(NodeRole.GATEWAY), List.of(cluster.operator()))
+                .flatMap(List::stream)
+                .forEach(node -> copies.put(node, node.backUp()));
+        return copies;
     }
 
     private void take(Step step) {

@@ -25,6 +25,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweepResponse;
+import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
@@ -35,6 +36,7 @@ import io.minitable.simulation.World;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -358,6 +360,26 @@ class SweepsTest {
         assertThatThrownBy(() -> world.await(table.sweep(request.build())))
                 .hasMessageContaining("has lost the snapshot");
         assertThat(storedKeys()).hasSize(ROWS + 1);
+    }
+
+    @Test
+    @KnownBug(
+            value =
+                    "without its snapshot a tablet cannot tell an update from an insert, so a swept DELETE stops halfway",
+            failsWith = "has lost the snapshot")
+    void aDeleteThatHasLostItsSnapshotStillTakesARowThatWasUpdated() {
+        start(1);
+        long updated = world.await(table.put(List.of(ROWS - 1L, now()))).commitTimestamp();
+        SweepRequest.Builder request = SweepRequest.newBuilder().setKeys(Messages.of(KeyRange.ALL));
+        request.getPinBuilder().setPinId(1).setTimestamp(updated - 1);
+
+        for (long sequence = 1; request.hasKeys(); sequence++) {
+            request.getWriteBuilder().setClientId(7).setSequence(sequence).setFinishedBelow(sequence);
+            SweptPage page = world.await(table.sweep(request.build()));
+            request = page.hasRest() ? request.setKeys(page.getRest()) : request.clearKeys();
+        }
+
+        assertThat(storedKeys()).isEmpty();
     }
 
     @ParameterizedTest
