@@ -334,8 +334,8 @@ class CoordinatorTest {
         assertThatThrownBy(() -> world.await(younger.commit(puts(rival.plain, 2, 1))))
                 .isInstanceOf(RestartCommitException.class);
         assertThat(world.await(olderResult)).isInstanceOf(CommitResult.Committed.class);
-        // A part that has yet to be told would still count as an older rival's.
-        scene.runMillis(100);
+        // A part that has yet to be told would still count as an older rival's. A read of its key waits for that.
+        assertThat(scene.values(PLAIN, 1, 30)).containsOnly(1L);
 
         CompletableFuture<CommitResult> again = younger.next().commit(puts(rival.plain, 2, SPREAD));
         scene.runMillis(2_000);
