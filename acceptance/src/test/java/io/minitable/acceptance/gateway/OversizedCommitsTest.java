@@ -2,8 +2,10 @@ package io.minitable.acceptance.gateway;
 
 import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,20 @@ class OversizedCommitsTest {
 
         CLUSTER.execute("SET minitable.atomic = off", "BEGIN", "TRUNCATE t", "INSERT INTO t " + MANY, "COMMIT");
         assertThat(CLUSTER.value(ROWS_AND_TIMESTAMPS)).isEqualTo("60000 1");
+    }
+
+    /** The list of pages has each one's first key, so long keys soon fill it. */
+    @Test
+    void oneWhoseListOfPagesDoesNotFitIsRefusedWhole() throws Exception {
+        CLUSTER.execute("DROP TABLE IF EXISTS t", "CREATE TABLE t (id text PRIMARY KEY)", "INSERT INTO t VALUES ('a')");
+        String load = "INSERT INTO t SELECT repeat(md5(i::text), 125) FROM generate_series(1, 5000) i";
+
+        for (String sql : List.of(load, "BEGIN; TRUNCATE t; " + load + "; COMMIT")) {
+            assertThatThrownBy(() -> CLUSTER.execute(sql))
+                    .hasFieldOrPropertyWithValue("SQLState", "53400")
+                    .hasMessageContaining("tablet.lock_bytes");
+            assertThat(CLUSTER.query("SELECT id FROM t")).containsExactly(List.of("a"));
+        }
     }
 
     @Test
