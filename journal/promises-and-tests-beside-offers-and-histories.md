@@ -12,6 +12,8 @@ A client of 0.5 keeps it as an unknown field, and hashes it (line 25 of that fil
 This begins when the client opens such a table, and the error's advice to open it again does not help. The gate is no guard, since `docs/upgrading.md:30` lets that client stay after `finish_upgrade`.
 The controllers could clear the flag in the answer to `describeTable` (`Leader.java:374`).
 
+They now do. `FormerClientTest` hashes as 0.5 does, and got the refusal before that change.
+
 ## Tests
 
 | test | verdict | needed? | as strict a replacement? |
@@ -61,6 +63,7 @@ The other changed tests and fixtures follow renamed code, or check more.
 ## Beside nodes of 0.5
 
 Nothing ungated was found between nodes. No test was found that checks any of the seven new gates while it is closed.
+Since then `ClosedGatesTest` reads every message of a simulated cluster under version 0.5, `StoredFormatsTest` has the statements, and `SampleVersionsTest` and `StandingResultsTest` the digests. Tails' relays have no such test.
 
 | what | why it is safe |
 | --- | --- |

@@ -32,6 +32,17 @@ class StoredFormatsTest {
     private static final String TOTALS =
             "SELECT count(*), sum(price), count(DISTINCT site), max(seen)::date, count(*) FILTER (WHERE note = 'none') FROM kept";
 
+    /** Nodes of 0.5 could not carry these out, or read what they store. */
+    private static final List<String> NEW_STATEMENTS = List.of(
+            "CREATE TABLE wide (id int PRIMARY KEY, body text) WITH (unsampled = 'body')",
+            "ALTER TABLE notes SET (unsampled = 'body')",
+            "ALTER TABLE keyless ADD PRIMARY KEY (id)",
+            "BEGIN; ALTER TABLE notes RENAME COLUMN body TO words; COMMIT",
+            "BEGIN; ALTER TABLE notes ADD COLUMN size int; INSERT INTO keyless VALUES (1); COMMIT",
+            "UPDATE notes SET id = 2",
+            "CREATE TEMPORARY VIEW few AS SELECT id FROM notes",
+            "CALL minitable.keep_history('notes', '50%', '1 day', '2 days', wait => false)");
+
     @TempDir
     Path folder;
 
@@ -92,14 +103,22 @@ class StoredFormatsTest {
                 assertFails(admin, "0A000", "BEGIN; INSERT INTO queued VALUES (3)");
 
                 Sql.execute(admin, "SET minitable.transactions = buffered");
+                Sql.execute(admin, "CALL minitable.create_sample('queued', '100%', wait => true)");
                 Sql.execute(admin, "BEGIN; TRUNCATE queued; INSERT INTO queued VALUES (10), (20); COMMIT");
                 Sql.execute(admin, "BEGIN; INSERT INTO queued VALUES (30), (40); COMMIT");
                 assertFails(admin, "0A000", move);
                 assertFails(admin, "0A000", "BEGIN; DELETE FROM queued WHERE id = 10; COMMIT");
                 assertThat(TestCluster.query(admin, rows)).containsExactly(Arrays.asList("100", null));
 
+                Sql.execute(admin, "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE TABLE keyless (id int)");
+                Sql.execute(admin, "INSERT INTO notes VALUES (1, 'a')");
+                for (String statements : NEW_STATEMENTS) {
+                    assertFails(admin, "0A000", statements);
+                }
+
                 assertOnlyTheLastStepIsLeft();
                 Sql.execute(admin, "RESET minitable.transactions");
+                Sql.execute(admin, NEW_STATEMENTS.toArray(String[]::new));
                 Sql.execute(admin, move);
                 assertThat(TestCluster.query(admin, rows)).containsExactly(Arrays.asList(null, "100"));
             }
@@ -107,7 +126,8 @@ class StoredFormatsTest {
     }
 
     private static void assertFails(Connection connection, String sqlState, String statements) throws SQLException {
-        assertThatThrownBy(() -> Sql.execute(connection, statements)).hasFieldOrPropertyWithValue("SQLState", sqlState);
+        assertThatThrownBy(() -> Sql.execute(connection, statements), "%s", statements)
+                .hasFieldOrPropertyWithValue("SQLState", sqlState);
         Sql.execute(connection, "ROLLBACK");
     }
 

@@ -51,7 +51,8 @@ final class SampleStatus {
         }
         if (WatermarkRule.awaitsReload(table.getId(), context.catalog())) {
             status.getHoldbackBuilder()
-                    .setExplanation("the table is being reloaded, which holds its watermark until the upgrade is finished");
+                    .setExplanation(
+                            "the table is being reloaded, which holds its watermark until the upgrade is finished");
         } else if (!ready.isEmpty()) {
             status.setHoldback(holdback(Collections.min(shards, Comparator.comparingLong(this::bestFrontier))));
         }

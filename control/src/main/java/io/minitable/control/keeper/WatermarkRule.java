@@ -67,7 +67,8 @@ final class WatermarkRule {
      */
     static boolean awaitsReload(long tableId, Catalog catalog) {
         return !Gate.ATOMIC_COMMITS.isOpenAt(catalog.clusterVersion())
-                && catalog.tables().stream().anyMatch(other -> other.descriptor().getSucceedsId() == tableId);
+                && catalog.tables().stream()
+                        .anyMatch(other -> other.descriptor().getSucceedsId() == tableId);
     }
 
     static boolean hasWatermark(Catalog.Table table) {

@@ -1,11 +1,11 @@
 package io.minitable.control.state;
 
-import io.minitable.core.Gate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -451,7 +451,8 @@ public final class ControlState {
 
     /** The keeper holds a watermark for a row-by-row reload only until the upgrade is finished, so it may have passed this one's rows. */
     private void requireNoLateSwap(CatalogChange change) {
-        if (change.getSuccessorId() != 0 && Gate.ATOMIC_COMMITS.isOpenAt(catalog().clusterVersion())) {
+        if (change.getSuccessorId() != 0
+                && Gate.ATOMIC_COMMITS.isOpenAt(catalog().clusterVersion())) {
             throw SqlState.SERIALIZATION_FAILURE.error(
                     "the upgrade was finished while the table was being reloaded",
                     "Nothing was changed. Run the transaction again.");

@@ -1,27 +1,25 @@
 package io.minitable.lab.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.minitable.protocol.NodeRole;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
-import io.minitable.core.Build;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
-import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.control.ControlClient;
+import io.minitable.core.Build;
 import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.cluster.WatermarkReader;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The samples of a table that has a successor, as it does while a buffered block's commit reloads it. */
 class ReloadedSamplesTest {
@@ -57,7 +55,9 @@ class ReloadedSamplesTest {
         reload.swap();
 
         long stamped = reload.timestampOfRow();
-        assertThat(stamped).as("a row's time, against a watermark that lacked it").isGreaterThan(passed);
+        assertThat(stamped)
+                .as("a row's time, against a watermark that lacked it")
+                .isGreaterThan(passed);
         reload.scene.cluster.await("a watermark that has the row", () -> reload.scene.watermark() >= stamped);
     }
 

@@ -1,13 +1,12 @@
 package io.minitable.lab.sim;
 
-import io.minitable.core.Build;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Write;
+import io.minitable.core.Build;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
@@ -16,6 +15,7 @@ import io.minitable.protocol.Empty;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TabletListing;
@@ -23,7 +23,6 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.cluster.WatermarkReading;
-import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * A simulated cluster with one full table, for scripted faults. Every write and read goes into the workload's history,
@@ -71,9 +71,10 @@ final class SampleScene {
             // They found their group and elect a leader, whose first command waits for the others' dates.
             network.hold(packet -> packet.message() instanceof ProbeControllerResponse probe && probe.getHasHistory());
             cluster.world().runFor(Duration.ofSeconds(3));
-            cluster.nodes(NodeRole.CONTROLLER).forEach(node -> node.process().execute(() -> {
-                var _ = node.agent().join(1);
-            }));
+            cluster.nodes(NodeRole.CONTROLLER)
+                    .forEach(node -> node.process().execute(() -> {
+                        var _ = node.agent().join(1);
+                    }));
             network.release();
         };
         var scene = new SampleScene(new World(1), 4, tablets, overrides, joinOnceFounded, rates);

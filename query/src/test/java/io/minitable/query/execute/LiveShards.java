@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Build;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
@@ -14,6 +15,7 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
+import io.minitable.rpc.KnownFields;
 import io.minitable.scheduling.Requester;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.BroadcastCache;
@@ -208,6 +210,7 @@ final class LiveShards implements Shards, AutoCloseable {
                         .setRows(side.batches().get(index))
                         .build())));
         shards.forEach((shard, subscription) -> {
+            KnownFields.requireAllowed(subscription, giveDifferences ? Build.NEWEST : Build.CURRENT.oldest());
             List<RowBatch> pages = run(read, parts.get(shard), atShard, query -> {
                 Results results = query.runWithReuse(sent, 0, withSides(subscription, sides));
                 scans.addAndGet(results.reused() ? 0 : 1);
