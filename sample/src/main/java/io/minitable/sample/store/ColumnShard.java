@@ -98,7 +98,7 @@ public final class ColumnShard implements ShardStore {
             throw failure;
         }
         files.checkpointEnded();
-        this.upkeep = new Upkeep(bands.values(), columns.dictionaries(), files.inUse());
+        this.upkeep = new Upkeep(bands.values(), columns, files.inUse());
     }
 
     void deleteUnsavedFiles() {
@@ -352,6 +352,14 @@ public final class ColumnShard implements ShardStore {
     /** Merges some short blocks of changes, and gives whether there were any. */
     boolean mergeSome() {
         return inBackground(upkeep::mergeSome);
+    }
+
+    /** Spares queries the hashing of recent deaths. It gives false, since more come only with time. */
+    boolean followDeaths() {
+        return inBackground(() -> {
+            upkeep.followDeaths();
+            return false;
+        });
     }
 
     /** Does one step of the slow upkeep, and gives whether there was one. */

@@ -65,6 +65,7 @@ public final class ColumnStorage implements ShardStorage {
         repeat(() -> onEachShard(applier, ColumnShard::applySome));
         repeat(() -> onEachShard(merger, ColumnShard::mergeSome));
         repeat(() -> onEachShard(compactor, ColumnShard::compactSome));
+        repeat(() -> onEachShard(compactor, ColumnShard::followDeaths));
         repeat(() -> applier.run(this::reclaim).thenApply(_ -> false));
         registerGauges();
     }

@@ -1,5 +1,6 @@
 package io.minitable.sample.store;
 
+import io.minitable.vector.block.ShardColumns;
 import io.minitable.vector.block.Dictionaries;
 import io.minitable.vector.block.RowDigests;
 import java.util.ArrayDeque;
@@ -10,9 +11,10 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 
-/** What a shard does in the background. Each of the three steps is run by one thread at a time, under a lease. */
+/** What a shard does in the background. Each of the four steps is run by one thread at a time, under a lease. */
 final class Upkeep {
     private final Collection<ColumnBand> bands;
+    private final ShardColumns columns;
     private final Dictionaries dictionaries;
     private final DictionaryRenewal renewal;
 
@@ -22,9 +24,10 @@ final class Upkeep {
     /** Only a fold makes rows dead for good, so only then is it worth looking for waste. */
     private final AtomicBoolean mayHaveWaste = new AtomicBoolean();
 
-    Upkeep(Collection<ColumnBand> bands, Dictionaries dictionaries, List<StoredBlock> opened) {
+    Upkeep(Collection<ColumnBand> bands, ShardColumns columns, List<StoredBlock> opened) {
         this.bands = bands;
-        this.dictionaries = dictionaries;
+        this.columns = columns;
+        this.dictionaries = columns.dictionaries();
         this.renewal = new DictionaryRenewal(dictionaries);
         this.unverified = new ArrayDeque<>(opened);
     }
@@ -73,6 +76,16 @@ final class Upkeep {
             }
         }
         return worked || digestOne();
+    }
+
+    /** Keeps the digests of the columns in use up with the deaths, each of which is a miss of the cache for every column. */
+    void followDeaths() {
+        int[] inUse = columns.digestedLately();
+        for (ColumnBand band : bands) {
+            if (inUse.length > 0 && !band.isFilling() && !band.isBehind()) {
+                band.state().parts().forEach(part -> RowDigests.keepUp(part.block(), part.visibility, inUse));
+            }
+        }
     }
 
     private boolean digestOne() {

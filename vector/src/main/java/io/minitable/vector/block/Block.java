@@ -212,6 +212,10 @@ public final class Block {
         return (IntegerColumn) column(KEY_HASH);
     }
 
+    ShardColumns shard() {
+        return shard;
+    }
+
     /** Of its rows up to an unsigned hash. */
     BlockDigests digests(long lastHash) {
         return lastHash == RowDigests.Column.ALL_HASHES

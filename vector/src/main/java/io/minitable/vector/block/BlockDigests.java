@@ -21,6 +21,8 @@ final class BlockDigests {
     /** By column id, from {@link Block#HASH}. An array is never changed once it is here. */
     private volatile @Nullable Sums[] byColumn = {};
 
+    private volatile @Nullable Visibility keptUpWith;
+
     /**
      * It repeats what {@link #covers} needs of its visibility, since each further object costs every block a miss of the cache.
      *
@@ -76,6 +78,14 @@ final class BlockDigests {
             }
         }
         return sum;
+    }
+
+    /** Hashes what has changed in some columns since a query or this last did. It skips a block with no change since its last call. */
+    void keepUp(Visibility visibility, int[] columnIds) {
+        if (!visibility.equals(keptUpWith)) {
+            long _ = notDeadAt(Long.MAX_VALUE, visibility, columnIds);
+            keptUpWith = visibility;
+        }
     }
 
     /** The hashes of some rows, with 0 for those that are not kept, or of other keys. */

@@ -76,12 +76,23 @@ public final class RowDigests {
         block.noteDigested();
     }
 
+    /** Hashes the rows that have died in a long block, or that a fold has dropped, so that the next query need not. */
+    public static void keepUp(Block block, Visibility visibility, int[] columnIds) {
+        if (block.rowCount() > MANY_ROWS) {
+            block.digests(Column.ALL_HASHES).keepUp(visibility, columnIds);
+        }
+    }
+
     /** As of a timestamp whose rows the view's blocks have, which may be earlier or later than its own. */
     public long of(ShardView view, List<Integer> columnIds, long at, Workers workers) {
         int[] columns = Ints.toArray(columnIds);
         long digest = 0;
         List<LongSupplier> cold = new ArrayList<>();
         KeyRange keys = view.scope().keys();
+        view.bands().stream()
+                .flatMap(band -> band.entries().stream().limit(1))
+                .findFirst()
+                .ifPresent(entry -> entry.block().shard().noteDigested(columns));
         for (BandBlocks band : view.bands()) {
             long lastHash = view.cutsHashesOf(band) ? view.scope().lastHash() : Column.ALL_HASHES;
             for (BandBlocks.Entry entry : band.entries()) {

@@ -1,5 +1,7 @@
 package io.minitable.vector.block;
 
+import com.google.common.primitives.Ints;
+import java.time.Duration;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
@@ -11,9 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What the blocks of a shard share: the table's columns and their dictionaries. Any thread may use it. */
 public final class ShardColumns {
+    private static final Duration LATELY = Duration.ofMinutes(2);
+
     private final Dictionaries dictionaries;
     private final Function<String, MinitableException> onDamage;
     private final Map<Integer, Dictionary> defaults = new ConcurrentHashMap<>();
+
+    /** By column id, when a query last took its digest. */
+    private final Map<Integer, Long> digestedNanos = new ConcurrentHashMap<>();
+
     private volatile TableSchema schema;
     private volatile TableSchema latest;
 
@@ -42,6 +50,20 @@ public final class ShardColumns {
 
     public Dictionaries dictionaries() {
         return dictionaries;
+    }
+
+    void noteDigested(int[] columnIds) {
+        long now = System.nanoTime();
+        for (int columnId : columnIds) {
+            digestedNanos.put(columnId, now);
+        }
+    }
+
+    /** The ids of the columns whose digests queries have taken lately. */
+    public int[] digestedLately() {
+        long now = System.nanoTime();
+        digestedNanos.values().removeIf(nanos -> now - nanos > LATELY.toNanos());
+        return Ints.toArray(digestedNanos.keySet());
     }
 
     MinitableException damaged(String what) {

@@ -39,11 +39,11 @@ class RowDigestsTest {
     private final RowDigests digests = new RowDigests(1 << 20);
 
     private static Block blockOf(int rowCount, LongFunction<BigDecimal> wide, boolean isPlain) {
-        return blockOf(rowCount, wide, isPlain, id -> 1 + id % 5);
+        return blockOf(rowCount, wide, isPlain, id -> 1 + id % 5, Arena.ofAuto());
     }
 
     private static Block blockOf(
-            int rowCount, LongFunction<BigDecimal> wide, boolean isPlain, LongUnaryOperator commits) {
+            int rowCount, LongFunction<BigDecimal> wide, boolean isPlain, LongUnaryOperator commits, Arena memory) {
         var columns = new ShardColumns(SCHEMA, Memory.HEAP, SqlState.UNAVAILABLE::error);
         columns.dictionaries().restore(new Dictionaries.State(List.of(), isPlain ? Set.of(1) : Set.of()));
         List<StoredRow> rows = LongStream.range(0, rowCount)
@@ -58,7 +58,7 @@ class RowDigestsTest {
                 })
                 .toList();
         List<Block> blocks = new ArrayList<>();
-        RowEncoder.encode(columns, Sampling.ROWS, rows, written -> blocks.add(written.toBlock(Arena.ofAuto())));
+        RowEncoder.encode(columns, Sampling.ROWS, rows, written -> blocks.add(written.toBlock(memory)));
         return blocks.getFirst();
     }
 
@@ -87,6 +87,9 @@ class RowDigestsTest {
             }
             history.add(now % 50 == 0 ? latest.foldedAt(now - 30) : latest);
 
+            if (now % 7 == 0) {
+                RowDigests.keepUp(block, history.getLast(), new int[] {1});
+            }
             long at = random.nextInt(8) == 0 ? random.nextInt(6) : now - random.nextInt(10);
             ShardView view = viewOf(
                     block,
@@ -111,7 +114,7 @@ class RowDigestsTest {
         long[] commits = random.longs(ROWS, 1, 1 + span).toArray();
         long[] deaths = new long[ROWS];
         Arrays.fill(deaths, Long.MAX_VALUE);
-        Block block = blockOf(ROWS, BigDecimal::valueOf, false, id -> commits[(int) id]);
+        Block block = blockOf(ROWS, BigDecimal::valueOf, false, id -> commits[(int) id], Arena.ofAuto());
         Visibility visibility = Visibility.of(Bitmaps.all(ROWS));
         for (int step = 0; step < 60; step++) {
             for (int row = step; row < ROWS; row += 700) {
@@ -141,6 +144,31 @@ class RowDigestsTest {
                     .isEqualTo(BlockDigests.sumOf(
                             CellHashes.of(block, new RowDigests.Column(1, RowDigests.Column.ALL_HASHES), visible)));
         }
+    }
+
+    /** The block's memory is gone by the end, so reading any of its rows would throw. */
+    @Test
+    void onceTheColumnsInUseAreKeptUpNoDeathOrFoldMakesADigestReadARow() {
+        Block twin = blockOf(ROWS, BigDecimal::valueOf, true);
+        Visibility visibility = Visibility.of(Bitmaps.all(ROWS));
+        Block block;
+        try (Arena memory = Arena.ofConfined()) {
+            block = blockOf(ROWS, BigDecimal::valueOf, true, id -> 1 + id % 5, memory);
+            long _ = ofAll(block, visibility, 9);
+            for (int row = 0; row < ROWS; row += 20) {
+                visibility = visibility.withDeath(row, 10 + row);
+            }
+            RowDigests.keepUp(block, visibility, block.shard().digestedLately());
+        }
+        for (long at = 9; at < ROWS; at += 999) {
+            visibility = visibility.foldedAt(at - 5_000);
+            assertThat(ofAll(block, visibility, at)).isEqualTo(ofAll(twin, visibility, at));
+        }
+    }
+
+    private long ofAll(Block block, Visibility visibility, long at) {
+        return digests.of(
+                viewOf(block, visibility, KeyRange.ALL, HashBand.ALL.last(), at), List.of(1, 2), at, Workers.ALONE);
     }
 
     @Test
