@@ -1,8 +1,8 @@
 package io.minitable.sample.store;
 
-import io.minitable.vector.block.ShardColumns;
 import io.minitable.vector.block.Dictionaries;
 import io.minitable.vector.block.RowDigests;
+import io.minitable.vector.block.ShardColumns;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.minitable.vector.block;
 import static io.minitable.vector.block.Bytes.INT;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -65,12 +64,7 @@ public final class Block {
     private final MemorySegment bytes;
     private final ShardColumns shard;
     private final BlockFooter footer;
-
-    /** Makes the columns of a {@link #sibling}. */
-    private final @Nullable IntFunction<BlockColumn> maker;
-
     private final int rowCount;
-    private final long weight;
     private final int storedColumns;
     private final List<Key> fences;
     private final Key lastKey;
@@ -86,17 +80,10 @@ public final class Block {
 
     /** Reads and checks the footer. A column is checked when it is used. */
     public Block(MemorySegment bytes, ShardColumns shard) {
-        this(bytes, shard, readFooter(bytes, shard), null);
-    }
-
-    private Block(
-            MemorySegment bytes, ShardColumns shard, BlockFooter footer, @Nullable IntFunction<BlockColumn> maker) {
         this.bytes = bytes;
         this.shard = shard;
-        this.footer = footer;
-        this.maker = maker;
+        this.footer = readFooter(bytes, shard);
         this.rowCount = footer.getRowCount();
-        this.weight = footer.getWeight();
         this.storedColumns = footer.getSectionsCount() - OWN_COLUMNS;
         this.fences = footer.getFencesList().stream().map(Key::from).toList();
         this.lastKey = Key.from(footer.getLastKey());
@@ -109,18 +96,6 @@ public final class Block {
         this.lastCommit = footer.getLastCommit();
         this.firstKey = fences.getFirst();
         this.digests = new BlockDigests(this, RowDigests.Column.ALL_HASHES, KeyRange.ALL);
-    }
-
-    /** A block of the same band that is only for scans. Its columns are made when they are first read. It has no bytes, no order, and no bounds on its keys or commits. */
-    Block sibling(int rows, int columnCount, IntFunction<BlockColumn> columnMaker) {
-        var outline = BlockFooter.newBuilder()
-                .setRowCount(rows)
-                .addFences(ByteString.EMPTY)
-                .addAllSections(Collections.nCopies(OWN_COLUMNS + columnCount, BlockSection.getDefaultInstance()));
-        if (hasSiteHashes()) {
-            outline.setSiteHashes(BlockSection.getDefaultInstance());
-        }
-        return new Block(MemorySegment.NULL, shard, outline.build(), columnMaker);
     }
 
     private static BlockFooter readFooter(MemorySegment bytes, ShardColumns shard) {
@@ -167,7 +142,7 @@ public final class Block {
         }
         BlockColumn known = columns.get(columnId - HASH);
         if (known == null) {
-            known = maker == null ? load(columnId) : maker.apply(columnId);
+            known = load(columnId);
             columns.set(columnId - HASH, known);
         }
         return known;
@@ -288,7 +263,7 @@ public final class Block {
 
     /** Its size in kilobytes before encoding, with each row's rounded up. */
     public long weight() {
-        return weight;
+        return footer.getWeight();
     }
 
     public Key firstKey() {

@@ -1,11 +1,11 @@
 package io.minitable.vector.block;
 
 import com.google.common.primitives.Ints;
-import java.time.Duration;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import io.minitable.core.TableSchema;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;

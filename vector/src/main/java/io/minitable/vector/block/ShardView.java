@@ -87,7 +87,7 @@ public final class ShardView implements AutoCloseable {
      * The changes from the rows of another view, which may be earlier or later, to these. It is empty if that view had
      * other keys, hashes or bands, or if this one does not have every change in between.
      */
-    public Optional<Changes> changesSince(Mark other, DeadRows copies) {
+    public Optional<Changes> changesSince(Mark other) {
         long from = Math.min(other.scope.at, scope.at);
         long to = Math.max(other.scope.at, scope.at);
         if (!other.scope.keys.equals(scope.keys)
@@ -101,18 +101,15 @@ public final class ShardView implements AutoCloseable {
                 return Optional.empty();
             }
         }
-        return Optional.of(changesSince(other.scope.at, copies));
+        return Optional.of(changesSince(other.scope.at));
     }
 
     /** The changes from the rows at a timestamp that it {@linkplain #hasHistoryOf has the history of}, earlier or later, to these. */
-    public Changes changesSince(long at, DeadRows copies) {
+    public Changes changesSince(long at) {
         long from = Math.min(at, scope.at);
         long to = Math.max(at, scope.at);
         List<Slice> born = from == to ? List.of() : committedBetween(from, to, to, scope.keys);
-        List<Slice> died = new ArrayList<>();
-        for (int band = 0; from < to && band < bands.size(); band++) {
-            addDiedBetween(from, to, bands.get(band), copies, died);
-        }
+        List<Slice> died = diedBetween(from, to);
         return to == scope.at ? new Changes(born, died) : new Changes(died, born);
     }
 
@@ -137,29 +134,21 @@ public final class ShardView implements AutoCloseable {
         return slices;
     }
 
-    /** Adds a band's rows that were visible at {@code from}, and are not at {@code to}. */
-    private void addDiedBetween(long from, long to, BandBlocks band, DeadRows copies, List<Slice> slices) {
-        List<BandBlocks.Entry> old = new ArrayList<>();
-        List<BandBlocks.Entry> inPlace = new ArrayList<>();
-        for (BandBlocks.Entry entry : band.entries()) {
-            (DeadRows.isOld(entry.block(), band) && entry.block().isWithin(scope.keys) ? old : inPlace).add(entry);
-        }
-        if (copies.pay(old, from, to)) {
-            for (Slice copy : copies.between(from, to, band, old, schema.columns().size())) {
-                slices.add(new Slice(copy.block(), copy.maxRows(), () -> ofHashes(copy.rows(), band, copy.block())));
-            }
-        } else {
-            inPlace.addAll(old);
-        }
-        for (BandBlocks.Entry entry : inPlace) {
-            Block block = entry.block();
-            Visibility visibility = entry.visibility();
-            if (visibility.diesBetween(from, to) && block.firstCommit() <= from && block.mayHold(scope.keys)) {
-                Supplier<long[]> rows =
-                        () -> inScope(visibility.diedBetween(from, to), band, block, scope.keys, Long.MIN_VALUE, from);
-                slices.add(new Slice(block, visibility.deathCount(), rows));
+    /** The rows that were visible at {@code from}, and are not at {@code to}. */
+    private List<Slice> diedBetween(long from, long to) {
+        List<Slice> slices = new ArrayList<>();
+        for (BandBlocks band : bands) {
+            for (BandBlocks.Entry entry : band.entries()) {
+                Block block = entry.block();
+                Visibility visibility = entry.visibility();
+                if (block.firstCommit() <= from && block.mayHold(scope.keys) && visibility.diesBetween(from, to)) {
+                    Supplier<long[]> rows = () ->
+                            inScope(visibility.diedBetween(from, to), band, block, scope.keys, Long.MIN_VALUE, from);
+                    slices.add(new Slice(block, visibility.deathCount(), rows));
+                }
             }
         }
+        return slices;
     }
 
     List<BandBlocks> bands() {
@@ -180,10 +169,6 @@ public final class ShardView implements AutoCloseable {
     private long[] inScope(long[] rows, BandBlocks band, Block block, KeyRange keys, long from, long to) {
         block.keepKeys(rows, keys);
         block.keepCommits(rows, from, to);
-        return ofHashes(rows, band, block);
-    }
-
-    private long[] ofHashes(long[] rows, BandBlocks band, Block block) {
         if (cutsHashesOf(band)) {
             keep(rows, block.hashes(), hash -> Long.compareUnsigned(hash, scope.lastHash) <= 0);
         }

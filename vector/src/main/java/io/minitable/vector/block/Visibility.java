@@ -1,6 +1,5 @@
 package io.minitable.vector.block;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
@@ -9,10 +8,6 @@ import java.util.Arrays;
  * from its commit timestamp until its <i>death</i>, the change that replaced or deleted it, if it has one. It is immutable.
  */
 public final class Visibility {
-    private static final AtomicLong LAST_LINEAGE = new AtomicLong();
-    private static final int[] NO_DEATHS = {};
-
-    private final long lineage;
     private final long[] kept;
     private final int keptCount;
 
@@ -28,7 +23,6 @@ public final class Visibility {
     private final long disorder;
 
     private Visibility(
-            long lineage,
             long[] kept,
             int keptCount,
             char[] deadRows,
@@ -36,7 +30,6 @@ public final class Visibility {
             int deathCount,
             long latestDeath,
             long disorder) {
-        this.lineage = lineage;
         this.latestDeath = latestDeath;
         this.disorder = disorder;
         this.kept = kept;
@@ -48,11 +41,7 @@ public final class Visibility {
 
     /** Keeps the rows of a bitmap, which must not change afterwards. */
     public static Visibility of(long[] kept) {
-        return of(LAST_LINEAGE.incrementAndGet(), kept);
-    }
-
-    private static Visibility of(long lineage, long[] kept) {
-        return new Visibility(lineage, kept, Bitmaps.count(kept), new char[0], new long[0], 0, Long.MIN_VALUE, 0);
+        return new Visibility(kept, Bitmaps.count(kept), new char[0], new long[0], 0, Long.MIN_VALUE, 0);
     }
 
     /** Adds the death of a kept row that has none. The result shares arrays with this, so call it only once on each. */
@@ -64,38 +53,29 @@ public final class Visibility {
         times[deathCount] = timestamp;
         long latest = Math.max(latestDeath, timestamp);
         return new Visibility(
-                lineage, kept, keptCount, rows, times, deathCount + 1, latest, Math.max(disorder, latest - timestamp));
+                kept, keptCount, rows, times, deathCount + 1, latest, Math.max(disorder, latest - timestamp));
     }
 
     /** No longer keeps the rows that died up to the cut. */
     public Visibility foldedAt(long cut) {
-        return diesBetween(Long.MIN_VALUE, cut) ? keeping(of(lineage, notDeadAt(cut))) : this;
+        return diesBetween(Long.MIN_VALUE, cut) ? keeping(notDeadAt(cut)) : this;
     }
 
     /** No longer keeps the rows of a bitmap. */
     public Visibility without(long[] rows) {
         long[] rest = kept.clone();
         Arrays.setAll(rest, index -> rest[index] & ~rows[index]);
-        return keeping(of(rest));
+        return keeping(rest);
     }
 
-    private Visibility keeping(Visibility fewer) {
-        Visibility rest = fewer;
+    private Visibility keeping(long[] rows) {
+        Visibility rest = of(rows);
         for (int death = 0; death < deathCount; death++) {
-            if (fewer.keeps(deadRows[death])) {
+            if (Bitmaps.get(rows, deadRows[death])) {
                 rest = rest.withDeath(deadRows[death], deathTimes[death]);
             }
         }
         return rest;
-    }
-
-    /** Two with the same are of one block, and differ only by deaths and folds. */
-    long lineage() {
-        return lineage;
-    }
-
-    long latestDeath() {
-        return latestDeath;
     }
 
     public boolean keeps(int row) {
@@ -133,23 +113,6 @@ public final class Visibility {
         return rows;
     }
 
-    /** The numbers of the deaths after {@code from}, up to {@code to}, in the order of their rows. */
-    int[] deathsBetween(long from, long to) {
-        int[] found = NO_DEATHS;
-        int count = 0;
-        for (int death = deathCount - 1; mayFollow(death, from); death--) {
-            if (from < deathTimes[death] && deathTimes[death] <= to) {
-                found = Heap.ensureCapacity(found, count + 1, count);
-                found[count++] = (deadRows[death] << Character.SIZE | death) ^ Integer.MIN_VALUE;
-            }
-        }
-        Arrays.sort(found, 0, count);
-        for (int i = 0; i < count; i++) {
-            found[i] = (char) found[i];
-        }
-        return count == found.length ? found : Heap.copyOf(found, count);
-    }
-
     boolean diesBetween(long from, long to) {
         for (int death = deathCount - 1; mayFollow(death, from); death--) {
             if (from < deathTimes[death] && deathTimes[death] <= to) {
@@ -172,16 +135,18 @@ public final class Visibility {
 
     /** As it was before its first death. */
     Visibility withoutDeaths() {
-        return new Visibility(lineage, kept, keptCount, new char[0], new long[0], 0, Long.MIN_VALUE, 0);
+        return new Visibility(kept, keptCount, new char[0], new long[0], 0, Long.MIN_VALUE, 0);
     }
 
     /** Some deaths by their numbers: the first so many, and a few that came out of order. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Deaths(int leading, int[] others) {}
+    record Deaths(int leading, int[] others) {
+        private static final int[] NONE = {};
+    }
 
     Deaths deathsUpTo(long timestamp) {
         if (latestDeath <= timestamp) {
-            return new Deaths(deathCount, NO_DEATHS);
+            return new Deaths(deathCount, Deaths.NONE);
         }
         // The search passes only a death that is so early that all those before it are early enough too.
         int leading = 0;
@@ -196,7 +161,7 @@ public final class Visibility {
         while (deathTimes[leading] <= timestamp) {
             leading++;
         }
-        int[] others = NO_DEATHS;
+        int[] others = Deaths.NONE;
         int count = 0;
         for (int death = leading; death < deathCount && deathTimes[death] - disorder <= timestamp; death++) {
             if (deathTimes[death] <= timestamp) {

@@ -37,7 +37,7 @@ final class Difference {
         long at = baseline.getWatermark();
         this.scan = scan;
         this.wideCodes = wideCodes;
-        this.move = Move.between(scan, from, to, view, view.changesSince(at, scan.deadRows()), () -> view.unchangedSince(at));
+        this.move = Move.between(scan, from, to, view, view.changesSince(at), () -> view.unchangedSince(at));
         this.before = new GroupLayout(move.from());
         this.after = move.layoutAfter(before);
         List<PartialAggregate> aggregates = move.to().aggregates();

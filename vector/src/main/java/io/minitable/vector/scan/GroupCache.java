@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.block.DeadRows;
 import com.google.common.base.Ticker;
 import io.minitable.core.KeyRange;
 import io.minitable.sql.fragment.Shape;
@@ -8,13 +7,12 @@ import io.minitable.vector.block.ShardView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Kept} results of recent queries, and the indexes, codes and dead rows that all share, within a bound on their memory. Any thread may use it. */
+/** The {@link Kept} results of recent queries, and the indexes and codes that all share, within a bound on their memory. Any thread may use it. */
 final class GroupCache {
     private final Ticker clock;
     private final long maxBytes;
     private final TimeIndexes indexes;
     private final WideCodes wideCodes;
-    private final DeadRows deadRows;
     private final ShapeCache<Kept<?>> results;
 
     /** What two queries must share, beside their form, for the groups of one to serve the other. */
@@ -32,17 +30,12 @@ final class GroupCache {
         this.clock = clock;
         this.indexes = new TimeIndexes(maxBytes / 4);
         this.wideCodes = new WideCodes(maxBytes / 8);
-        this.deadRows = new DeadRows(maxBytes / 16);
-        this.maxBytes = maxBytes - maxBytes / 4 - maxBytes / 8 - maxBytes / 16;
+        this.maxBytes = maxBytes - maxBytes / 4 - maxBytes / 8;
         this.results = new ShapeCache<>(this.maxBytes);
     }
 
     TimeIndexes indexes() {
         return indexes;
-    }
-
-    DeadRows deadRows() {
-        return deadRows;
     }
 
     WideCodes wideCodes() {
@@ -86,6 +79,6 @@ final class GroupCache {
     }
 
     long sizeBytes() {
-        return indexes.sizeBytes() + wideCodes.sizeBytes() + deadRows.sizeBytes() + results.sizeBytes();
+        return indexes.sizeBytes() + wideCodes.sizeBytes() + results.sizeBytes();
     }
 }

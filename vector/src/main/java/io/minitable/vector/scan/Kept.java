@@ -153,7 +153,7 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
             return kept;
         }
         ShardView.Changes changes =
-                view.changesSince(requireNonNull(mark), scan.deadRows()).orElseThrow(() -> new Rescan(Rescan.Reason.HISTORY));
+                view.changesSince(requireNonNull(mark)).orElseThrow(() -> new Rescan(Rescan.Reason.HISTORY));
         if (digest(scan, view, mark.scope().at()) != digest) {
             throw new Rescan(Rescan.Reason.HISTORY);
         }

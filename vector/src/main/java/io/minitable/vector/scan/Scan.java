@@ -2,7 +2,6 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.vector.block.DeadRows;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
@@ -45,7 +44,7 @@ final class Scan {
     private static final long NANOS_FOR_A_GROUP = 30;
 
     private final ScanPool pool;
-    private final GroupCache cache;
+    private final TimeIndexes indexes;
     private final RowDigests digests;
     private final Room room;
     private final LongAdder spentNanos = new LongAdder();
@@ -64,7 +63,7 @@ final class Scan {
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
     Scan(
             ScanPool pool,
-            GroupCache cache,
+            TimeIndexes indexes,
             RowDigests digests,
             Room room,
             Requester requester,
@@ -72,7 +71,7 @@ final class Scan {
             MemoryBudget.Account memory,
             Runnable checkpoint) {
         this.pool = pool;
-        this.cache = cache;
+        this.indexes = indexes;
         this.digests = digests;
         this.room = room;
         this.requester = requester;
@@ -111,7 +110,7 @@ final class Scan {
         Consumer<U> worker = unit -> {
             long startNanos = System.nanoTime();
             memory.apart(own ->
-                    work.accept(unit, new Scan(pool, cache, digests, room, requester, deriver, own, checkpoint)));
+                    work.accept(unit, new Scan(pool, indexes, digests, room, requester, deriver, own, checkpoint)));
             spentNanos.add(System.nanoTime() - startNanos);
         };
         pool.run(requester, units, worker, () -> worker);
@@ -175,11 +174,7 @@ final class Scan {
     }
 
     TimeIndexes indexes() {
-        return cache.indexes();
-    }
-
-    DeadRows deadRows() {
-        return cache.deadRows();
+        return indexes;
     }
 
     /** Notes that the query holds more memory, or less, and stops it if it is cancelled. */
@@ -314,14 +309,14 @@ final class Scan {
 
     /** The rows that have one of some values in a stored column. */
     List<Slice> within(List<Slice> slices, Variable column, ValueSet values) {
-        Condition bounds = indexes().condition(column, 0, values);
+        Condition bounds = indexes.condition(column, 0, values);
         return slices.stream()
                 .filter(slice -> bounds.mayKeep(slice.block()))
                 .map(slice -> new Slice(slice.block(), slice.maxRows(), () -> {
                     var frame = new Frame(deriver.source(slice.block()), slice.block(), slice.rows());
                     var rows = new Selection();
                     frame.attach(rows);
-                    indexes().condition(column, 0, values).keep(rows);
+                    indexes.condition(column, 0, values).keep(rows);
                     return frame.detach();
                 }))
                 .toList();
@@ -375,11 +370,11 @@ final class Scan {
         long rows = maxRows(units);
         Window window = Window.of(fragment.filter());
         Variable time = window.column();
-        boolean indexed = time != null && indexes().pay(units, time, window.times());
+        boolean indexed = time != null && indexes.pay(units, time, window.times());
         Supplier<Worker<S>> workers = () -> {
             var compiler = new Compiler();
             Worker<S> worker = worker(compiler, window.rest(), fragment.steps(), sinks.make(compiler, rows));
-            worker.window = indexed ? indexes().condition(requireNonNull(time), 0, window.times()) : window.condition();
+            worker.window = indexed ? indexes.condition(requireNonNull(time), 0, window.times()) : window.condition();
             return worker;
         };
         List<Worker<S>> all = new ArrayList<>(pool.run(requester, units, workers.get(), workers));

@@ -178,7 +178,7 @@ public final class ScanExecutor {
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
             this.checkpoint = checkpoint;
-            this.scan = new Scan(pool, cache, digests, room, requester, deriver, account, checkpoint);
+            this.scan = new Scan(pool, cache.indexes(), digests, room, requester, deriver, account, checkpoint);
         }
 
         /**

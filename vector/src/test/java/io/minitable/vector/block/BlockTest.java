@@ -126,13 +126,13 @@ class BlockTest {
 
         assertThat(printed(last, last.slices(new KeyRange(Key.of(2047L), Key.of(2050L)))))
                 .containsExactly("[2047, old]", "[2048, new]", "[2049, old]");
-        ShardView.Changes forward = last.changesSince(first.mark(), new DeadRows(0)).orElseThrow();
+        ShardView.Changes forward = last.changesSince(first.mark()).orElseThrow();
         assertThat(printed(last, forward.added())).containsExactly("[2048, new]", "[6000, new]");
         assertThat(printed(last, forward.removed())).containsExactly("[2048, old]", "[7, old]");
 
-        assertThat(first.changesSince(last.mark(), new DeadRows(0))).isEmpty();
+        assertThat(first.changesSince(last.mark())).isEmpty();
         ShardView.Changes back =
-                shard.view(first.scope()).changesSince(last.mark(), new DeadRows(0)).orElseThrow();
+                shard.view(first.scope()).changesSince(last.mark()).orElseThrow();
         assertThat(printed(last, back.added())).isEqualTo(printed(last, forward.removed()));
 
         HashBand half = HashBand.upTo(Long.MAX_VALUE);

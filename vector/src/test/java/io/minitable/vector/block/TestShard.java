@@ -17,7 +17,6 @@ public final class TestShard {
     private final ShardColumns columns;
     private final List<BandBlocks.Entry> entries = new ArrayList<>();
     private long now;
-    private long historyFrom;
 
     /** The columns with these ids are plain, as is a key of one column. Other strings are coded. */
     public TestShard(TableSchema schema, Integer... plainColumns) {
@@ -68,22 +67,6 @@ public final class TestShard {
         return this;
     }
 
-    public void letPass(long micros) {
-        now += micros;
-    }
-
-    public void fold(long cut) {
-        historyFrom = Math.max(historyFrom, cut);
-        entries.replaceAll(entry -> new BandBlocks.Entry(entry.block(), entry.visibility().foldedAt(cut)));
-    }
-
-    /** Takes a block's dead rows out of it, as a snapshot or a compaction may. */
-    public void hideDeadRows(int block) {
-        Visibility old = entries.get(block).visibility();
-        long[] dead = Bitmaps.without(old.kept(), old.notDeadAt(now));
-        entries.set(block, new BandBlocks.Entry(entries.get(block).block(), old.without(dead)));
-    }
-
     /** Makes later blocks use new dictionaries, while the earlier ones keep theirs. */
     public TestShard renewDictionaries() {
         columns.dictionaries()
@@ -98,7 +81,7 @@ public final class TestShard {
     }
 
     public ShardView view(ShardView.Scope scope) {
-        var band = new BandBlocks(System.identityHashCode(this), now, HashBand.ALL, historyFrom, List.copyOf(entries));
+        var band = new BandBlocks(System.identityHashCode(this), now, HashBand.ALL, 0, List.copyOf(entries));
         return new ShardView(columns.schema(), scope, List.of(band), () -> {});
     }
 

@@ -122,28 +122,6 @@ class RepeatsTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT coded, count(*), sum(price), sum(wide), sum(huge), max(single), min(plain) FROM t WHERE at > :from GROUP BY 1",
-                "SELECT upper(plain), count(DISTINCT token), count(bytes) FROM t WHERE coded LIKE 'a%' GROUP BY 1",
-                "SELECT id, coded, measure FROM t WHERE at < :now ORDER BY whole, id LIMIT 2000"
-            })
-    void deathsInManyOldBlocksAreTakenOutOfTheirCopies(String sql) {
-        for (int block = 0; block < 10; block++) {
-            table.insert(500);
-        }
-        table.shard.fold(table.shard.now());
-        for (int round = 0; round < ROUNDS; round++) {
-            table.shard.letPass(3_000_000);
-            table.churn(40);
-            view = table.shard.view(
-                    new ShardView.Scope(KeyRange.ALL, Long.MAX_VALUE, table.shard.now() - (round % 3 == 2 ? 6_000_000 : 0)));
-            check(panel(sql).apply(RandomTable.START.plus(Duration.ofDays(50))));
-            assertThat(reused).isEqualTo(round > 0);
-        }
-    }
-
     private static Function<Instant, Fragment> panel(String sql) {
         return now -> RandomTable.fragmentOf(sql.replace(":now", "TIMESTAMPTZ '" + now + "'")
                 .replace(":from", "TIMESTAMPTZ '" + now.minus(Duration.ofDays(30)) + "'")
