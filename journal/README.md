@@ -134,6 +134,7 @@ specification that it was built to. None of them is in this repository.
 - [Differences that any replica can give, and hedging](differences.md)
 - [A kept result is built only on the rows that it came from](digests.md)
 - [Every kept result has a lifetime](lifetimes.md)
+- [What a repeated panel costs a shard](cost-of-a-repeat.md)
 - [Rounds, wake-ups and slow repeats](rounds-and-wake-ups.md)
 - [The final step as a kept dataflow](final-step.md)
 - [One compiler for scalars](scalars-in-java.md)

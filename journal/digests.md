@@ -44,6 +44,8 @@ The bound on the rows that a repeat reads was 156 before differences, and then 3
 In one process with 20 million rows, on crowded cores, they added 0.9 ms to a difference of two seconds, which took 7.5, and 2.5 ms to one of a minute, which took 29.
 A background thread also reads every column of each long block once. Otherwise the first panel on a long text would read all of it, however narrow its window.
 
+At 20 million rows under churn, they [doubled a repeat](cost-of-a-repeat.md) until their sums were reordered.
+
 **A bug of the first version.** A wide numeric is an integer in one block and a cell in another, and the two had different hashes. We had assumed that such a cell has eight bytes. Equal replicas then sent everything, so no answer was wrong and no test of answers failed. `RowDigestsTest` now compares the layouts.
 
 ## What it does not cover

@@ -25,10 +25,12 @@ A final step's dataflow is keyed by the lineages of its inputs, and so ends with
 ## Tests
 
 `StandingResultsTest` flips bits of a block's bitmap after it was digested, for one scan, under five forms of result. It asserts that the answer is then wrong, and right after both lifetimes.
-With renewals, no query in those 50 minutes scans or gets a whole answer. `OverlappingReadsTest` does the like for a side.
+With renewals, no query in those 50 minutes scans or gets a whole answer. `OverlappingReadsTest` does the like for a side. All eleven cases failed with the lifetimes switched off.
+No test runs the background rounds of real nodes for that long.
 
 ## What it costs and leaves
 
 Each result in use costs a scan about every 15 minutes. At 700 shapes of the largest sample and 150 ms each, that is a tenth of a core. It was not measured, since no benchmark runs so long.
+Two things stay on a panel's path: reading a side again, and building a final step's dataflow again after its groups or its side were renewed.
 
 What a replica caches beside its blocks has no lifetime: computed columns, look-up tables and indexes of times. A fault there makes fresh scans wrong too, until the entry is evicted, and no audit reads it. That was so in 0.5.0.

@@ -181,7 +181,7 @@ No panel was missed. **No target for an age or a dashboard is met.**
 | waiting for its turn, or held up | 3.6; 90 | 7.8; 133 |
 
 - **Offers took 40 ms off a panel, and with the quicker ticks 48 off its watermark's age.** The keeper refused 3 to 4% of them. No gateway's loop stalled for 100 ms.
-- **A shard's typical work doubled,** and a sample server went from 0.79 cores to 1.19, or 1.02 in the fourth row. [Digests](digests.md) and twice the ticks are the suspects. No profile has told them apart. No digest mismatched in the four periods whose metrics we read.
+- **A shard's typical work doubled,** and a sample server went from 0.79 cores to 1.19, or 1.02 in the fourth row. [Digests](digests.md) and twice the ticks are the suspects. [It was the digests](cost-of-a-repeat.md). No digest mismatched in the four periods whose metrics we read.
 - **3,000 analysts overloaded these machines,** where the second run's gave 6.1 s. A panel took 455 ms, of which 150 were a shard's queue, and the rest of the 30 s was the wait for the analysts' 150 connections. The old code did not run that stage here, so we cannot say how much of it is the code's.
 
 **Answers.** PostgreSQL gave 125 answers of the 0.01% sample again, from all four stages, and none differed. 23 more ran out of time. The larger samples were not checked.
