@@ -66,6 +66,7 @@ So under cluster version 0.5, the keeper raises no watermark of a table that has
 
 **What it costs.** The table's samples are stale while the successor fills, which is why [0.5 did not hold them](bugs/reload-stops-halfway.md). A reload that takes longer than `max_staleness` has that table's panels refused, but only during an upgrade. We chose the refusal over the wrong answer.
 `ReloadedSamplesTest` had a row 10 s below a watermark that lacked it, and now passes, also across changes of leader.
+On real processes, a reader polled a 100% sample during one reload of 30,000 rows in each state. The lowest new stamp lay 1,148 ms below the last old watermark with all nodes on 0.5.0, and 266 ms above it once only the controller ran 506f5831.
 
 **Beside a leading controller of 0.5 it cannot be done.** The stamps must be right when the swap commits, since the gateway may die then and no server of 0.5 would finish the work. So the old watermark must stand still from before the first stamp, by something that also ends without the gateway.
 The commands of 0.5 that stop it are the seal, a merge's freeze and `drop_sample`, and none ends by itself. A fence does, but stops no ticks. A backup's kind of write chooses its own stamp, but one in the future would show rows before their time. Gateways therefore still write each row again after the swap.

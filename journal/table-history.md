@@ -86,6 +86,7 @@ A force of a history's tablet could take part of a kept time, which was then sca
 
 The count is a panel like any other, so shards keep its result. It runs after the query and at a later watermark, since a long join may outlast the retention and lost rows do not return. The gateway guesses the lost times from its last count, so only the first query after a loss runs twice.
 `minitable.history_times` and the audit use the same count. It costs each query of a history one more round to the shards, and a first query at a small rate reads `as_of` in the largest sample.
+In one run of `bench/history --rows 2000000 --pace 32MB` on 8 cores (33bde9ad), a trend took 76 to 105 ms after a new time and 23 to 32 ms again. The run above had 52 to 64 and 8 to 11, but on 10 cores, and with a calm age p99 of 24 ms for 78. So the count's own share is not known.
 
 `TableHistoryTest` forces a tablet in the middle of a time and restores a backup of that, and rolls the tablet servers back to the middle of a copy.
 
