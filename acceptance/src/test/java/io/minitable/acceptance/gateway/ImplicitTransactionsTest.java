@@ -132,6 +132,33 @@ class ImplicitTransactionsTest {
         assertThat(rows()).isEqualTo(rows);
     }
 
+    /** The rival comes between the statements. The last ones go to the tablets as a group, or in the ordinary way. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            ALTER TABLE t@ ADD m int DEFAULT 7 # 1|9|7 2|21|7 3|0|7 4|4|7 5|5|7
+            ALTER TABLE t@ RENAME n TO m # 1|9 2|21 3|0 4|4 5|5
+            ALTER TABLE t@ ALTER n SET DEFAULT 1 # 1|9 2|21 3|0 4|4 5|5
+            ALTER TABLE t@ SET (unsampled = 'n') # 1|9 2|21 3|0 4|4 5|5
+            TRUNCATE t@ # 3|0 4|4 5|5
+            TRUNCATE t@; INSERT INTO t@ VALUES (1, 100), (2, 200); ALTER TABLE t@ ADD m int # 1|99|null 2|201|null 3|0|null 4|4|null 5|5|null
+            """)
+    void aRivalsChangeToTheTableDoesNotSplitIt(String rival, String rows) throws Exception {
+        runWithoutSync("UPDATE t@ SET n = n - 1 WHERE id = 1; INSERT INTO t@ VALUES (3, 0)");
+        beside(rival);
+
+        for (String statement : List.of(
+                "INSERT INTO t@ VALUES (4, 4)",
+                "INSERT INTO t@ VALUES (5, 5)",
+                "UPDATE t@ SET n = n + 1 WHERE id IN (2, 6)")) {
+            writer.send(parse(named(statement)), BIND, EXECUTE);
+        }
+        assertThat(writer.send(SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
+
+        assertThat(rows()).isEqualTo(rows);
+        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) FROM t@")))
+                .isEqualTo("1");
+    }
+
     @Test
     void aLaterStatementMeetsTheRivalsRowAndReturnsWhatIsCommitted() throws Exception {
         runWithoutSync("UPDATE t@ SET n = 0 WHERE id = 1");

@@ -2,15 +2,12 @@ package io.minitable.gateway.admin;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldCommit;
 import io.minitable.gateway.write.HeldCommit.Target;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.tree.Table;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -70,15 +67,9 @@ public final class ImplicitCommit {
         }
     }
 
-    /** The table that has taken the place of one that is gone, if it has all its columns. Tablets fill in those that it has gained. */
     private static Target following(Target target, Catalog now) {
-        Table.Stored table = target.table();
-        TableSchema known = table.schema();
-        return now.table(table.name())
-                .filter(named -> now.table(table.id()).isEmpty()
-                        && named.schema().keyColumns().equals(known.keyColumns())
-                        && Collections.indexOfSubList(named.schema().columns(), known.columns()) == 0)
-                .map(named -> new Target(target.written(), new Table.Stored(table.name(), named.id(), known)))
+        return HeldBlock.successorOf(target.table(), now)
+                .map(table -> new Target(target.written(), table))
                 .orElse(target);
     }
 }

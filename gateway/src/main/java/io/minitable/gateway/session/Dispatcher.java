@@ -249,7 +249,7 @@ final class Dispatcher {
         // That catalog may be the first to lack the user.
         requireUsable(statement);
         for (int attempt = 1; ; attempt++) {
-            StatementContext context = context(catalog, cancellation);
+            StatementContext context = context(statement, catalog, cancellation);
             try {
                 return work.apply(context);
             } catch (MinitableException failure) {
@@ -269,13 +269,15 @@ final class Dispatcher {
         }
     }
 
-    StatementContext context(Catalog catalog, Cancellation cancellation) {
+    StatementContext context(Statement statement, Catalog catalog, Cancellation cancellation) {
+        session.transaction().held().follow(catalog);
         return new StatementContext(
                 services,
                 session,
                 session.transaction()
                         .names(
                                 new SessionNamespace(services, session, catalog, cancellation)
+                                        .keepingHeldColumns(!takesEffectAtOnce(statement))
                                         .reportingTo(parts -> memory.coverTree(parts, cancellation)),
                                 catalog),
                 cancellation);

@@ -109,7 +109,8 @@ final class Shortcut implements Connection.Shortcut {
             return false;
         }
         Portal portal = conversation.portalOf(bind, statement);
-        StatementContext context = dispatcher.context(services.cluster().catalog(), portal.cancellation());
+        StatementContext context = dispatcher.context(
+                requireNonNull(statement.statement()), services.cluster().catalog(), portal.cancellation());
         activity.begin(statement.shownText());
         activity.enter(portal.cancellation(), dispatcher.timeout(requireNonNull(statement.statement())));
         Optional<Errand> errand = Optional.empty();

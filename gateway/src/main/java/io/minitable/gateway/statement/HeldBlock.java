@@ -4,11 +4,14 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,7 @@ public final class HeldBlock implements AutoCloseable {
     /** For the statements that may be run again. */
     private final Claim claim;
 
+    private long followedVersion;
     private long revisableBytes;
     private boolean lacksMemory;
     private boolean isImplicit = true;
@@ -85,6 +89,54 @@ public final class HeldBlock implements AutoCloseable {
             throw SqlState.LIMIT_EXCEEDED.error("a block can write to at most " + MAX_TABLES + " tables");
         }
         return byTableId.computeIfAbsent(table.id(), _ -> new Written(table, empty.get()));
+    }
+
+    /**
+     * Lets an implicit block's later statements join its rows, whatever rivals have done to their tables' names. The rows of a table that
+     * has been truncated or replaced go to the new one, as they would at the commit.
+     */
+    public void follow(Catalog now) {
+        if (!isImplicit || byTableId.isEmpty() || now.version() == followedVersion) {
+            return;
+        }
+        followedVersion = now.version();
+        Map<Long, Written> before = new LinkedHashMap<>(byTableId);
+        byTableId.clear();
+        before.forEach((id, written) -> {
+            if (written.rows().sizeBytes() == 0) {
+                // A statement that starts over in this catalog must not be kept to the columns of its first attempt.
+                written.rows().close();
+                return;
+            }
+            Table.Stored table = now.table(id)
+                    .map(same ->
+                            new Table.Stored(same.name(), id, written.table().schema()))
+                    .or(() -> successorOf(written.table(), now))
+                    .filter(next -> !HeldDefinitions.isHeld(id) && (next.id() == id || !before.containsKey(next.id())))
+                    .orElse(written.table());
+            written.rows().moveTo(table);
+            byTableId.put(table.id(), new Written(table, written.rows()));
+        });
+    }
+
+    /** The table that has taken the place of one that is gone, if it has all its columns. Tablets fill in those that it has gained. */
+    public static Optional<Table.Stored> successorOf(Table.Stored table, Catalog now) {
+        TableSchema known = table.schema();
+        return now.table(table.name())
+                .filter(named -> now.table(table.id()).isEmpty()
+                        && named.schema().keyColumns().equals(known.keyColumns())
+                        && Collections.indexOfSubList(named.schema().columns(), known.columns()) == 0)
+                .map(named -> new Table.Stored(table.name(), named.id(), known));
+    }
+
+    /**
+     * The columns by which an implicit block has begun to write the table. Its later statements are bound to them too, and so count as made
+     * before a rival's {@code ALTER TABLE}, which in PostgreSQL would have waited for the commit.
+     */
+    public Optional<TableSchema> columnsOf(long tableId) {
+        return Optional.ofNullable(byTableId.get(tableId))
+                .filter(_ -> isImplicit)
+                .map(written -> written.table().schema());
     }
 
     /** Empty if it has no writes to the table. */

@@ -3,6 +3,7 @@ package io.minitable.gateway.statement;
 import io.minitable.client.Row;
 import io.minitable.core.Key;
 import io.minitable.sql.rewrite.KeySelection;
+import io.minitable.sql.tree.Table;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -16,6 +17,9 @@ public interface HeldRows extends AutoCloseable {
 
     /** Shows each of these keys that the transaction has written, with the row that it has left there, if any. */
     void read(StatementContext context, KeySelection keys, BiConsumer<Key, Optional<Row>> reader);
+
+    /** Makes them writes to the table that has taken the place of theirs, or to the same under another name. The columns stay. */
+    void moveTo(Table.Stored table);
 
     /** How much is held, which is 0 for nothing. */
     long sizeBytes();

@@ -45,7 +45,7 @@ final class SpooledRows implements HeldRows {
     private static final int POINTS_AT_ONCE = 64;
 
     private final HeldBlock block;
-    private final Stored table;
+    private Stored table;
     private final HeldLog log;
     private final boolean isAtomic;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
@@ -71,6 +71,11 @@ final class SpooledRows implements HeldRows {
 
     static SpooledRows of(HeldBlock.Written written) {
         return (SpooledRows) written.rows();
+    }
+
+    @Override
+    public void moveTo(Stored other) {
+        table = other;
     }
 
     HeldStatement begin(Sender.Revision revision) {

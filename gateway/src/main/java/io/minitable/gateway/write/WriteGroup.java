@@ -68,7 +68,9 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** Adds the statement, unless it has to wait until these have been answered. */
     public final boolean add(LoneWrite next) {
-        if (next.table().id() != table.id() || !takes(next)) {
+        // Otherwise a long pipeline would be gathered again, in vain, for each of its statements.
+        boolean cannotRun = statements.isEmpty() && context.mustCommitBefore(table);
+        if (cannotRun || next.table().id() != table.id() || !takes(next)) {
             return false;
         }
         bytes += next.sizeBytes();
