@@ -52,7 +52,7 @@ got through 84 times. It read, waited, missed and began again. A lone change tha
 
 These were seen and left:
 
-- A write of a constant still only polls for a free moment. It took up to 14 s beside commits of 3,000 rows.
+- A write of a constant still only polls for a free moment. It took up to 14 s beside commits of 3,000 rows. It waits in its client, so that the other keys of its request go on, and the leader's queues know only stages. An untried remedy needs no new message: the leader claims a key whose write it has refused, until that gets through or the longest pause of 500 ms has passed. Commits of that key would wait as long.
 - `merge_tablet` had not ended after 60 s beside the back-to-back loads, since a tablet with parts does not freeze.
 - Twice, just after all sample servers had been killed during reloads, the reloaded table's samples were backfilling, and a read gave `55000`.
 - Nine `REPEATABLE READ` blocks gave `40001` since their snapshot had left out a small table. Eight overlapped a fault. The cause of the other was not found.
