@@ -8,6 +8,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.LocateResponse;
@@ -123,6 +124,28 @@ class OverloadTest {
             world.runFor(gap);
         }
         return results;
+    }
+
+    @Test
+    void writesGatherBehindARequestThatWasRefused() {
+        List<WriteRequest> requests = new ArrayList<>();
+        leaderWrites = write -> {
+            requests.add(write);
+            return CompletableFuture.failedFuture(SqlState.OVERLOADED.error("busy"));
+        };
+        List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            writes.add(tables.getFirst().put(List.of(0L)));
+            world.runFor(Duration.ofMillis(50));
+        }
+        leaderWrites = write -> {
+            requests.add(write);
+            return commitInTurn(write);
+        };
+
+        writes.forEach(world::await);
+
+        assertThat(requests.stream().map(WriteRequest::getSequence).distinct()).hasSize(2);
     }
 
     @Test
