@@ -53,6 +53,7 @@ specification that it was built to. None of them is in this repository.
 - [A client that is restored with its memory](restored-clients.md)
 - [A client's order, and its retries under overload](client-order-and-overload.md)
 - [Bursts: what is sent and never written](bursts.md)
+- [Overload costs the writers, and not the analysts](overloaded-servers.md)
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [A commit's part on a tablet](commit-parts.md)
