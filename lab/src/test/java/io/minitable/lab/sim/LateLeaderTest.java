@@ -113,6 +113,21 @@ class LateLeaderTest {
     }
 
     /** Until two seconds from now it stops the server for times with a long tail, as a crowded scheduler does. */
+    @Test
+    void oneThatIsFarLaterThanItsSaturatedTeammatesLosesItsLeaders() {
+        servers.forEach(server -> Ailment.STUTTERS_BRIEFLY.strike.accept(scene.network, server));
+        scene.runSeconds(3);
+        assertThat(leaders(late)).isPositive();
+
+        late.process().stutter(Duration.ofMillis(330), Duration.ofNanos(50_000));
+        scene.runSeconds(3);
+
+        assertThat(leaders(late)).isZero();
+        long elections = scene.count(ELECTIONS);
+        assertThat(worstAgeMillis(Duration.ofSeconds(3))).isLessThan(500);
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
     private void starve(SimulatedNode server, Duration from) {
         RandomGenerator random = scene.world.random();
         for (long nanos = from.toNanos(); nanos < Duration.ofSeconds(2).toNanos(); nanos += 5_000_000) {

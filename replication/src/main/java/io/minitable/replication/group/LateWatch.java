@@ -1,5 +1,8 @@
 package io.minitable.replication.group;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.minitable.core.RecentPeak;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.GroupBeat;
@@ -11,6 +14,7 @@ import io.minitable.replication.exchange.Surroundings;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -36,6 +40,9 @@ import java.util.stream.DoubleStream;
  * <p>A group needs the verdicts of both followers, and lost packets hold up each connection at other moments. So the first bar is a quarter
  * lower, and the second is gone, for a peer that this node or two others take for late already. A verdict falls a second after the peer
  * was last above it, or as soon as the usual share is a half.
+ *
+ * <p>Saturated servers are all about a tick late, and their shares cannot tell that from ten ticks. So while the usual share is over a
+ * quarter, the same bars also apply on a {@linkplain Scale#COARSE coarser scale}.
  */
 final class LateWatch {
     private static final Duration QUICKEST_PERIOD = Duration.ofSeconds(10);
@@ -56,10 +63,26 @@ final class LateWatch {
     private final long greetingNanos;
     private final Runnable checkSoon;
     private final Runnable onLate;
-    private final LateShare ownShare;
+    private final Map<Scale, LateShare> ownShares;
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
     private long checkedNanos;
     private volatile double lastUsualShare;
+
+    /** The unit in which a {@link LateShare} counts delays and fades. */
+    private enum Scale {
+        FINE(1),
+        COARSE(4);
+
+        final int ticks;
+
+        Scale(int ticks) {
+            this.ticks = ticks;
+        }
+
+        static Map<Scale, LateShare> newShares(long tickNanos, long nowNanos) {
+            return Maps.toMap(List.of(values()), scale -> new LateShare(scale.ticks * tickNanos, nowNanos));
+        }
+    }
 
     /** One run of a peer's process. */
     private static final class Peer {
@@ -71,7 +94,7 @@ final class LateWatch {
 
         final RecentPeak quickest = new RecentPeak(QUICKEST_PERIOD);
         final RecentPeak gaps = new RecentPeak(GAP_PERIOD);
-        final LateShare share;
+        final Map<Scale, LateShare> shares;
         long heardNanos;
 
         /** The silence after its last beat that is no sign of a delay. */
@@ -89,7 +112,11 @@ final class LateWatch {
             this.loadedUntilNanos = nowNanos;
             this.run = run;
             this.firstOffsetMicros = offsetMicros;
-            this.share = new LateShare(tickNanos, nowNanos);
+            this.shares = Scale.newShares(tickNanos, nowNanos);
+        }
+
+        LateShare share(Scale scale) {
+            return requireNonNull(shares.get(scale));
         }
     }
 
@@ -104,7 +131,7 @@ final class LateWatch {
         this.isMember = isMember;
         this.onLate = onLate;
         this.checkedNanos = loop.nanoTime();
-        this.ownShare = new LateShare(tickNanos, checkedNanos);
+        this.ownShares = Scale.newShares(tickNanos, checkedNanos);
     }
 
     void hear(GroupBatch batch) {
@@ -129,7 +156,8 @@ final class LateWatch {
         long delayNanos = (nowNanos - peer.loadedUntilNanos < 0 ? 0 : queuedNanos)
                 + TimeUnit.MILLISECONDS.toNanos(beat.getDelayMillis());
         // A delay that is over when it is first seen is not worth an election, however long it was.
-        peer.share.add(delayNanos, Math.max(tickNanos, nowNanos - peer.heardNanos - peer.usualGapNanos), nowNanos);
+        long mostNanos = Math.max(tickNanos, nowNanos - peer.heardNanos - peer.usualGapNanos);
+        peer.shares.values().forEach(share -> share.add(delayNanos, mostNanos, nowNanos));
         long gapNanos = Math.min(greetingNanos, peer.gaps.note(nowNanos - peer.heardNanos, nowNanos));
         boolean isFollowedUp = beat.getDelayMillis() >= Outbox.FOLLOWED_DELAY_MILLIS;
         peer.usualGapNanos = isFollowedUp ? 0 : gapNanos;
@@ -163,25 +191,30 @@ final class LateWatch {
     }
 
     /** With the silence since its last beat. */
-    private double shareOf(Peer peer) {
+    private double shareOf(Peer peer, Scale scale) {
         long nowNanos = loop.nanoTime();
         long silenceNanos = nowNanos - peer.heardNanos;
-        return silenceNanos >= GONE_TICKS * tickNanos
+        return silenceNanos >= GONE_TICKS * tickNanos * scale.ticks
                 ? 0
-                : peer.share.with(silenceNanos - peer.usualGapNanos, Long.MAX_VALUE, nowNanos);
+                : peer.share(scale).with(silenceNanos - peer.usualGapNanos, Long.MAX_VALUE, nowNanos);
     }
 
-    private double ownShare() {
+    private LateShare ownShare(Scale scale) {
         long nowNanos = loop.nanoTime();
-        ownShare.add(own.longestSince(checkedNanos), Long.MAX_VALUE, nowNanos);
+        long delayNanos = own.longestSince(checkedNanos);
+        ownShares.values().forEach(share -> share.add(delayNanos, Long.MAX_VALUE, nowNanos));
         checkedNanos = nowNanos;
-        return ownShare.at(nowNanos);
+        return requireNonNull(ownShares.get(scale));
     }
 
     /** How late a node that is nothing special is just now, from 0 to 1. */
     double usualShare() {
-        double ofThisNode = ownShare();
-        return Math.max(ofThisNode, median(ofThisNode, this::shareOf));
+        return usualShare(Scale.FINE);
+    }
+
+    private double usualShare(Scale scale) {
+        double ofThisNode = ownShare(scale).at(loop.nanoTime());
+        return Math.max(ofThisNode, median(ofThisNode, peer -> shareOf(peer, scale)));
     }
 
     /** As of the last tick. Any thread may ask. */
@@ -189,9 +222,9 @@ final class LateWatch {
         return lastUsualShare;
     }
 
-    private double usualPeak() {
+    private double usualPeak(Scale scale) {
         long nowNanos = loop.nanoTime();
-        return median(ownShare.peak(nowNanos), peer -> peer.share.peak(nowNanos));
+        return median(ownShare(scale).peak(nowNanos), peer -> peer.share(scale).peak(nowNanos));
     }
 
     private double median(double ofThisNode, ToDoubleFunction<Peer> ofPeer) {
@@ -205,22 +238,28 @@ final class LateWatch {
     private void judge(Peer peer) {
         long peerId = peer.node.getId();
         boolean wasLate = contacts.isLate(peerId);
-        double share = shareOf(peer);
-        if (!wasLate && share <= LATE_SHARE / 2) {
+        if (!wasLate && shareOf(peer, Scale.FINE) <= LATE_SHARE / 2) {
             return;
         }
-        double lowerBar = LATE_SHARE / 2 + usualShare();
-        boolean isAbove = (wasLate || contacts.isLateByTwo(peerId))
-                ? share > lowerBar
-                : share > LATE_SHARE / 2 + Math.max(lowerBar, usualPeak());
+        double usualShare = usualShare();
+        boolean isAbove = isAboveBar(peer, Scale.FINE, usualShare)
+                || (usualShare > LATE_SHARE / 2 && isAboveBar(peer, Scale.COARSE, usualShare(Scale.COARSE)));
         peer.lateNanos = isAbove ? loop.nanoTime() : peer.lateNanos;
-        boolean isLate = isAbove
-                || (wasLate && lowerBar + LATE_SHARE / 2 < 1 && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
+        boolean isLate =
+                isAbove || (wasLate && usualShare < LATE_SHARE && loop.nanoTime() - peer.lateNanos < VERDICT_NANOS);
         contacts.setLate(peerId, isLate);
         contacts.setLateNow(peerId, isAbove);
         if (isLate && !wasLate) {
             onLate.run();
         }
+    }
+
+    private boolean isAboveBar(Peer peer, Scale scale, double usualShare) {
+        long peerId = peer.node.getId();
+        double lowerBar = LATE_SHARE / 2 + usualShare;
+        return contacts.isLate(peerId) || contacts.isLateByTwo(peerId)
+                ? shareOf(peer, scale) > lowerBar
+                : shareOf(peer, scale) > LATE_SHARE / 2 + Math.max(lowerBar, usualPeak(scale));
     }
 
     /** To be called at each tick. */
