@@ -18,6 +18,10 @@ final class QueueTime {
         this.writer = writer;
     }
 
+    long nowNanos() {
+        return loop.nanoTime();
+    }
+
     /** Notes that the tablet has answered some writes. */
     void noteServed() {
         servedNanos = OptionalLong.of(loop.nanoTime());

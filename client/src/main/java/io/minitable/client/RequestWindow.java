@@ -5,6 +5,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.WriteRequest.Order;
 import io.minitable.rpc.Futures;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +39,9 @@ final class RequestWindow {
     /** Past this, the tablet has enough to do, and one large request serves it better than several small ones. */
     private static final int ENOUGH_BYTES = 64 * 1024;
 
+    /** Behind a request that has waited this long, writes gather for one more. A saturated server pays mostly by the request. */
+    private static final long GATHERING_NANOS = Duration.ofMillis(400).toNanos();
+
     private static final int LEAST_ALLOWANCE_BYTES = 4 * 1024;
 
     /** An allowance that was halved is back after six requests. */
@@ -60,9 +64,6 @@ final class RequestWindow {
      * and parsed. So its clients shrink their requests until all fit that second, and the rest waits in their queues, where it costs nothing.
      */
     private int allowanceBytes = WriteQueues.MAX_REQUEST_BYTES;
-
-    /** Those that the tablet was too busy for, and that have not finished. Until they have, later writes gather for one request. */
-    private int refusedRequests;
 
     /** The first and the last request that have a parked write, or 0. */
     private long firstParked;
@@ -98,7 +99,7 @@ final class RequestWindow {
 
         private final CompletableFuture<Void> gone = new CompletableFuture<>();
         private final List<Long> idsGivenUp = new ArrayList<>();
-        private boolean wasRefused;
+        private final long openedNanos = time.nowNanos();
         private boolean finished;
 
         private Request(long sequence, List<PendingWrite> writes, Order order, long fingerprint) {
@@ -205,17 +206,18 @@ final class RequestWindow {
     }
 
     boolean hasRoom() {
-        return refusedRequests == 0 && requests.size() < MAX_REQUESTS && bytes < Math.min(ENOUGH_BYTES, allowanceBytes);
+        Request unfinished = firstUnfinished();
+        return requests.size() < MAX_REQUESTS
+                && bytes < Math.min(ENOUGH_BYTES, allowanceBytes)
+                && (unfinished == null || time.nowNanos() - unfinished.openedNanos < GATHERING_NANOS);
     }
 
     int allowanceBytes() {
         return allowanceBytes;
     }
 
-    /** Notes that the tablet was too busy for an attempt of this size. */
-    void noteRefused(Request request, int requestBytes) {
-        refusedRequests += request.wasRefused ? 0 : 1;
-        request.wasRefused = true;
+    /** Notes that the tablet was too busy for a request of this size. */
+    void noteRefused(int requestBytes) {
         allowanceBytes = Math.clamp(requestBytes / 2, LEAST_ALLOWANCE_BYTES, allowanceBytes);
     }
 
@@ -247,7 +249,6 @@ final class RequestWindow {
 
     void finish(Request request) {
         request.finished = true;
-        refusedRequests -= request.wasRefused ? 1 : 0;
         Request unfinished = firstUnfinished();
         long leavingBelow = unfinished == null ? Long.MAX_VALUE : unfinished.sequence;
         if (lastParked >= leavingBelow) {

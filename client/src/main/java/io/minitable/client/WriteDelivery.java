@@ -219,7 +219,7 @@ final class WriteDelivery {
                 MinitableException error = MinitableException.from(failure);
                 routes.missed(route, node, Redirect.getDefaultInstance(), error);
                 if (error.is(SqlState.OVERLOADED)) {
-                    window.noteRefused(request, sent.getSerializedSize());
+                    window.noteRefused(sent.getSerializedSize());
                 }
                 retry(
                         new Part(

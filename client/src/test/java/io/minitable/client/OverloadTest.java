@@ -8,7 +8,6 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.LocateResponse;
@@ -127,25 +126,19 @@ class OverloadTest {
     }
 
     @Test
-    void writesGatherBehindARequestThatWasRefused() {
-        List<WriteRequest> requests = new ArrayList<>();
-        leaderWrites = write -> {
-            requests.add(write);
-            return CompletableFuture.failedFuture(SqlState.OVERLOADED.error("busy"));
-        };
+    void writesGatherBehindARequestThatHasWaitedLong() {
+        busyUntilNanos = world.nowNanos() + Duration.ofMillis(950).toNanos();
+        world.runFor(Duration.ofMillis(10));
+        received = 0;
         List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
-        for (int i = 0; i < 20; i++) {
+        for (long pauseMillis : List.of(500L, 50L, 50L, 50L, 50L, 50L, 50L)) {
             writes.add(tables.getFirst().put(List.of(0L)));
-            world.runFor(Duration.ofMillis(50));
+            world.runFor(Duration.ofMillis(pauseMillis));
         }
-        leaderWrites = write -> {
-            requests.add(write);
-            return commitInTurn(write);
-        };
 
         writes.forEach(world::await);
 
-        assertThat(requests.stream().map(WriteRequest::getSequence).distinct()).hasSize(2);
+        assertThat(received).isEqualTo(2);
     }
 
     @Test
