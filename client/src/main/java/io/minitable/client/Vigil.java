@@ -27,6 +27,9 @@ final class Vigil {
     /** A server that is only overloaded has many clients, and they all ask its peers. */
     private static final Duration BETWEEN_QUESTIONS_IF_LATE = Duration.ofMillis(100);
 
+    private static final int WAITS_A_PAUSE = 10;
+    private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+
     /** A silence says nothing about one server unless it is so many times the delay that all have in common. */
     private static final int COMMON_DELAYS = 3;
 
@@ -75,8 +78,14 @@ final class Vigil {
                 MinitableException cause = new NoAnswerException(server.address, "it stalled, and leads no more", true);
                 List.copyOf(waiters).forEach(waiter -> waiter.outcome.completeExceptionally(cause));
             }
-            loop.schedule(isSilent ? BETWEEN_QUESTIONS : BETWEEN_QUESTIONS_IF_LATE, this::check);
+            loop.schedule(pause(isSilent ? BETWEEN_QUESTIONS : BETWEEN_QUESTIONS_IF_LATE), this::check);
         });
+    }
+
+    /** A server that has kept calls waiting for long without being deposed is overloaded, and so may be the peers that are asked. */
+    private Duration pause(Duration least) {
+        return Duration.ofNanos(
+                Math.clamp(waiters.isEmpty() ? 0 : waitedNanos() / WAITS_A_PAUSE, least.toNanos(), LONGEST_PAUSE_NANOS));
     }
 
     private long waitedNanos() {
