@@ -84,8 +84,8 @@ final class Vigil {
 
     /** A server that has kept calls waiting for long without being deposed is overloaded, and so may be the peers that are asked. */
     private Duration pause(Duration least) {
-        return Duration.ofNanos(
-                Math.clamp(waiters.isEmpty() ? 0 : waitedNanos() / WAITS_A_PAUSE, least.toNanos(), LONGEST_PAUSE_NANOS));
+        return Duration.ofNanos(Math.clamp(
+                waiters.isEmpty() ? 0 : waitedNanos() / WAITS_A_PAUSE, least.toNanos(), LONGEST_PAUSE_NANOS));
     }
 
     private long waitedNanos() {

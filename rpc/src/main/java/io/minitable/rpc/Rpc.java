@@ -41,6 +41,14 @@ public interface Rpc {
 
     default void readAllPromptly() {}
 
+    /** Begins none of the clients' requests that can wait, until it is called with false. It too only delays, and may be ignored. */
+    default void holdClients(boolean isHeld) {}
+
+    /** For how long clients' requests have been waiting without a break because this process lacks the time for them, or 0. */
+    default long clientBacklogNanos() {
+        return 0;
+    }
+
     /**
      * Tells the listener, on this loop, of each address that refuses a connection, as that of a process that has died does. It is only a
      * hint, so an implementation may ignore it.

@@ -56,6 +56,20 @@ class SeveralLateServersTest {
         assertThat(scene.leader(0)).isNotEqualTo(follower);
     }
 
+    @Test
+    void aStarvedLeaderWithAStarvedFollowerHandsOverToTheOther() {
+        SimulatedNode leader = scene.leader(0);
+        List<SimulatedNode> followers =
+                replicas.stream().filter(node -> !node.equals(leader)).toList();
+        for (SimulatedNode starved : List.of(leader, followers.getFirst())) {
+            starved.process().stutter(Duration.ofMillis(180), Duration.ofNanos(50_000));
+        }
+        scene.runSeconds(2);
+
+        assertThat(scene.leader(0)).isEqualTo(followers.getLast());
+        requireNoElectionFor(Duration.ofSeconds(3));
+    }
+
     private void makeLate(SimulatedNode server) {
         scene.network.delayFrom(server.name(), 1, Duration.ofMillis(75));
     }

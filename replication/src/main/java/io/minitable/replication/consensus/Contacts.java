@@ -173,6 +173,12 @@ public final class Contacts {
                 >= 2;
     }
 
+    /** Whether a peer takes this node for late, as it can only while it is on time itself. */
+    public boolean isFoundLateBy(long peerId) {
+        Session session = sessions.get(peerId);
+        return session != null && isLive(session) && session.lateIds.contains(selfId);
+    }
+
     private boolean mostAgree(GroupMembers members, Predicate<Session> agrees) {
         return Members.isMajority(members, voterId -> {
             Session session = sessions.get(voterId);

@@ -366,6 +366,9 @@ public final class Host<R> implements ReplicationHost<R> {
                 .reportWith(() -> Longs.max(
                         overdueNanos.getAsLong(),
                         stalls.overdueNanos(),
+                        // Clients may wait for seconds while ticks are prompt. That makes it late, but no later than
+                        // other saturated nodes.
+                        Math.min(surroundings.environment().rpc().clientBacklogNanos(), tickInterval.toNanos()),
                         surroundings.sharedLog().writingNanos()));
     }
 
@@ -622,6 +625,21 @@ public final class Host<R> implements ReplicationHost<R> {
         return remnants.contains(groupId) && log(groupId).damage().exists() && !hasEnded(groupId);
     }
 
+    /** A follower cannot replace a late leader if the third voter is late too, or away. The leader's own verdict then makes the majority. */
+    private void yieldToQuickerFollowers() {
+        for (Replica<R> replica : replicas.values()) {
+            if (replica.isLeader()) {
+                replica.successors().stream()
+                        .filter(voter -> surroundings.contacts().isFoundLateBy(voter.getId()))
+                        .findFirst()
+                        .ifPresent(voter -> {
+                            probation.noteLate(surroundings.environment().loop().nanoTime());
+                            replica.transferLeadership(voter);
+                        });
+            }
+        }
+    }
+
     private void tick() {
         if (closed) {
             return;
@@ -630,6 +648,9 @@ public final class Host<R> implements ReplicationHost<R> {
         surroundings.ticker().advance();
         surroundings.contacts().tick();
         stalls.tick();
+        if (stalls.isFarBehind()) {
+            yieldToQuickerFollowers();
+        }
         boolean chores = surroundings.ticker().now() % CHORE_TICKS == 0;
         ticks.run(surroundings.sharedLog().hasNoRoom() || store.isStuck());
         peers.tick(ticks.anyRecovering());

@@ -257,9 +257,14 @@ final class LateWatch {
     private boolean isAboveBar(Peer peer, Scale scale, double usualShare) {
         long peerId = peer.node.getId();
         double lowerBar = LATE_SHARE / 2 + usualShare;
-        return contacts.isLate(peerId) || contacts.isLateByTwo(peerId)
+        return (contacts.isLate(peerId) || contacts.isLateByTwo(peerId))
                 ? shareOf(peer, scale) > lowerBar
                 : shareOf(peer, scale) > LATE_SHARE / 2 + Math.max(lowerBar, usualPeak(scale));
+    }
+
+    /** Whether this node is later than a saturated one, and has been for so long that its followers would have replaced it, if both could. */
+    boolean isFarBehind() {
+        return ownShare(Scale.COARSE).at(loop.nanoTime()) > LATE_SHARE;
     }
 
     /** To be called at each tick. */

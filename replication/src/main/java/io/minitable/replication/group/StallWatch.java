@@ -124,6 +124,11 @@ final class StallWatch {
         return watching && lateness.usualShare() > ALL_LATE_SHARE;
     }
 
+    /** As {@link LateWatch#isFarBehind}. */
+    boolean isFarBehind() {
+        return lateness.isFarBehind();
+    }
+
     /** To be called at each tick. */
     void tick() {
         lateness.tick();

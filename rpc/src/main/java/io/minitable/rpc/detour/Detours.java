@@ -289,6 +289,16 @@ public final class Detours {
         }
 
         @Override
+        public void holdClients(boolean isHeld) {
+            rpc.holdClients(isHeld);
+        }
+
+        @Override
+        public long clientBacklogNanos() {
+            return rpc.clientBacklogNanos();
+        }
+
+        @Override
         public void nameControllers(Collection<String> addresses) {
             nodes.addControllers(addresses);
         }

@@ -4,11 +4,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives clients' requests only a slice of each pass of an I/O thread, so that ticks, replication and elections never wait behind all that
- * the clients have sent. The requests that do not fit wait with their connections, which stand in line for the next passes. On that
- * thread only.
+ * the clients have sent. The requests that do not fit wait with their connections, which stand in line for the next passes. So do all
+ * while the line is held. On that thread only.
  */
 final class ClientLine {
     static final Duration SLICE = Duration.ofMillis(4);
@@ -24,6 +25,11 @@ final class ClientLine {
     private final LongSupplier nanoTime;
     private final Queue<Place> line = new ArrayDeque<>();
     private long spentNanos;
+    private boolean isHeld;
+    private long remindedNanos;
+
+    /** Since when each slice has left some requests waiting, or null. */
+    private volatile @Nullable Long backloggedNanos;
 
     private record Waiting(Runnable handler, int bytes) {}
 
@@ -33,13 +39,13 @@ final class ClientLine {
         private final Runnable onChange;
         private long waitingBytes;
 
-        /** The task runs after requests have had to wait, and after some of those were begun. */
+        /** The task runs after requests have had to wait, after some of those were begun, and every second meanwhile. */
         Place(Runnable onChange) {
             this.onChange = onChange;
         }
 
         void begin(Runnable handler, int frameBytes) {
-            if (line.isEmpty() && !isSpent()) {
+            if (line.isEmpty() && mayBegin()) {
                 spend(handler);
                 return;
             }
@@ -62,7 +68,7 @@ final class ClientLine {
         }
 
         private void visit() {
-            for (int i = 0; i < REQUESTS_A_VISIT && !waiting.isEmpty() && !isSpent(); i++) {
+            for (int i = 0; i < REQUESTS_A_VISIT && !waiting.isEmpty() && mayBegin(); i++) {
                 Waiting next = waiting.remove();
                 waitingBytes -= next.bytes;
                 spend(next.handler);
@@ -76,14 +82,38 @@ final class ClientLine {
 
     ClientLine(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
+        this.remindedNanos = nanoTime.getAsLong();
     }
 
     /** Spends a new slice on those that wait. */
     void beginPass() {
         spentNanos = 0;
-        while (!line.isEmpty() && !isSpent()) {
+        while (!line.isEmpty() && mayBegin()) {
             line.remove().visit();
         }
+        if (line.isEmpty() || !isSpent()) {
+            backloggedNanos = null;
+        } else if (backloggedNanos == null) {
+            backloggedNanos = nanoTime.getAsLong();
+        }
+        if (!line.isEmpty() && nanoTime.getAsLong() - remindedNanos >= OutboundConnection.CHECK_INTERVAL.toNanos()) {
+            remindedNanos = nanoTime.getAsLong();
+            line.forEach(place -> place.onChange.run());
+        }
+    }
+
+    void hold(boolean isHeld) {
+        this.isHeld = isHeld;
+    }
+
+    /** For how long the slices have been too short. Any thread may ask. */
+    long backlogNanos() {
+        Long sinceNanos = backloggedNanos;
+        return sinceNanos == null ? 0 : nanoTime.getAsLong() - sinceNanos;
+    }
+
+    private boolean mayBegin() {
+        return !isHeld && !isSpent();
     }
 
     /** Whether the pass must not sleep, since requests wait for the next or would have to. */

@@ -187,6 +187,16 @@ final class Switchboard {
         }
 
         @Override
+        public void holdClients(boolean isHeld) {
+            ioLoop.runSoon(() -> ioThread.sockets().clients().hold(isHeld));
+        }
+
+        @Override
+        public long clientBacklogNanos() {
+            return ioThread.sockets().clients().backlogNanos();
+        }
+
+        @Override
         public <Q extends MessageLite, R extends MessageLite> void serve(
                 Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
             if (services.putIfAbsent(method.id(), new Service<>(method, loop, handler)) != null) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +29,10 @@ import org.junit.jupiter.api.Test;
 class BusyClientsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Method<KeySpan, KeySpan> WRITE = Method.live("test.write", KeySpan.parser(), KeySpan.parser())
+            .forClients()
+            .withUrgency(_ -> Urgency.NONE);
+    private static final Method<KeySpan, KeySpan> LAST_WRITE = Method.live(
+                    "test.last", KeySpan.parser(), KeySpan.parser())
             .forClients()
             .withUrgency(_ -> Urgency.NONE);
 
@@ -73,18 +78,17 @@ class BusyClientsTest {
 
     /** They leave together. */
     private CompletableFuture<List<KeySpan>> write(ProcessEnvironment client, int from, int to, int bytes) {
-        return client.loop()
-                .submit(() -> Futures.all(IntStream.range(from, to)
-                        .mapToObj(number -> client.rpc()
-                                .call(
-                                        address,
-                                        WRITE,
-                                        KeySpan.newBuilder()
-                                                .setStart(ByteString.copyFromUtf8(Integer.toString(number)))
-                                                .setEnd(ByteString.copyFrom(new byte[bytes]))
-                                                .build(),
-                                        PATIENCE))
-                        .toList()));
+        return client.loop().submit(() -> send(client, from, to, bytes));
+    }
+
+    private CompletableFuture<List<KeySpan>> send(ProcessEnvironment client, int from, int to, int bytes) {
+        return Futures.all(IntStream.range(from, to)
+                .mapToObj(number -> KeySpan.newBuilder()
+                        .setStart(ByteString.copyFromUtf8(Integer.toString(number)))
+                        .setEnd(ByteString.copyFrom(new byte[bytes]))
+                        .build())
+                .map(request -> client.rpc().call(address, WRITE, request, PATIENCE))
+                .toList());
     }
 
     @Test
@@ -102,6 +106,38 @@ class BusyClientsTest {
 
         assertThat(events.stream().filter(number -> number >= 0))
                 .containsExactlyElementsOf(IntStream.range(0, 60).boxed().toList());
+    }
+
+    @Test
+    void thoseThatAreHeldKeepTheirConnectionAndAreBegunLater() {
+        server.rpc().holdClients(true);
+        CompletableFuture<?> writes = write(first, 0, 20, ClientLine.MAX_WAITING_BYTES / 10);
+
+        Futures.await(first.loop().after(OutboundConnection.CHECK_INTERVAL.multipliedBy(7)));
+        assertThat(events).isEmpty();
+        assertThat(server.rpc().clientBacklogNanos()).isZero();
+        server.rpc().holdClients(false);
+
+        assertThat(writes).succeedsWithin(PATIENCE);
+    }
+
+    @Test
+    void aBacklogShowsUntilItHasEnded() {
+        var backlogNanos = new AtomicLong();
+        server.rpc().serve(LAST_WRITE, request -> {
+            backlogNanos.set(server.rpc().clientBacklogNanos());
+            return CompletableFuture.completedFuture(request);
+        });
+
+        first.loop()
+                .submit(() -> {
+                    var _ = send(first, 0, 20, 1);
+                    return first.rpc().call(address, LAST_WRITE, KeySpan.getDefaultInstance(), PATIENCE);
+                })
+                .join();
+
+        assertThat(backlogNanos.get()).isPositive();
+        assertThat(server.rpc().clientBacklogNanos()).isZero();
     }
 
     @Test

@@ -75,6 +75,7 @@ public final class Proposer {
     private final RandomGenerator random;
     private final ProposalTurns turns;
     private final WriteWindow window;
+    private final Intake intake;
     private final Runnable askAgain = this::drain;
     private final NodeTime time;
     private final StoreKeeper keeper;
@@ -106,6 +107,7 @@ public final class Proposer {
             Environment environment,
             ProposalTurns turns,
             WriteWindow window,
+            Intake intake,
             NodeTime time,
             StoreKeeper keeper,
             Replica replica,
@@ -114,6 +116,7 @@ public final class Proposer {
         this.random = environment.random();
         this.turns = turns;
         this.window = window;
+        this.intake = intake;
         this.time = time;
         this.keeper = keeper;
         this.replica = replica;
@@ -141,6 +144,7 @@ public final class Proposer {
         boolean canWait = !isLarge && TabletMethods.urgencyOf(request) == Urgency.NONE;
         isUrgent = !canWait || (isUrgent && !waiting.isEmpty());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
+        intake.track(WriteWindow.weightOf(request), result);
         turns.track(result, request.getAwaited(), !canWait);
         if (isLarge) {
             rows.loaded().thenRun(this::drainNext);
@@ -333,6 +337,9 @@ public final class Proposer {
                                 + " are full, and have no room even for deletes",
                         "Nothing was written. Free some space, or drop a table."));
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
+                if (window.isInLine(askAgain)) {
+                    intake.noteRefusal(replica.id());
+                }
                 refuseFirst(SqlState.OVERLOADED.error(
                         "tablet " + replica.id() + " is not keeping up with its writes",
                         "Nothing was written. Try again."));

@@ -89,7 +89,14 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.keeper = keeper;
         this.tablet = tablet;
         this.proposer = new Proposer(
-                environment, turns, replicas.writeWindow(), replicas.time(), keeper, this, replicas::clusterVersion);
+                environment,
+                turns,
+                replicas.writeWindow(),
+                replicas.intake(),
+                replicas.time(),
+                keeper,
+                this,
+                replicas::clusterVersion);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
         this.commits = new CommitProposer(environment.loop(), turns, replicas, this);
     }

@@ -57,6 +57,7 @@ public final class WriteWindow {
     private boolean callsSoon;
     private volatile int size = IDLE_SIZE;
     private int used;
+    private long waits;
     private long allowedNanos = QUEUEING_NANOS;
     private Round round;
 
@@ -112,8 +113,22 @@ public final class WriteWindow {
             return true;
         }
         line.add(askAgain);
+        waits++;
         callSoon();
         return false;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** How often a tablet has not been admitted. */
+    long waits() {
+        return waits;
+    }
+
+    boolean isInLine(Runnable askAgain) {
+        return line.contains(askAgain);
     }
 
     /** Takes an entry that is proposed now. */
