@@ -85,3 +85,9 @@ Over all servers 1.7% of the ticks took over 170 ms, which is 170 times the smal
 Six servers on 8 cores leave no room for a machine that loses half of them. The manual says four cores for each, which these machines could not give 1,008 servers.
 
 It took 371 core-hours.
+
+## The fourth question
+
+Servers now limit their writers by their own lateness, which has run on one machine only. There the clients have few peers, and no packet costs a tunnel's CPU.
+Does the watermark go on when machines of a real cluster lose most of their cores, also while a zone is away? The smallest cluster for that is the 72 servers again, with the old and the new code on the same machines, and busy loops on two of them.
+Only if it does, 1,008 servers run once more.
