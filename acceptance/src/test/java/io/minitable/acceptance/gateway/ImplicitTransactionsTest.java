@@ -159,6 +159,31 @@ class ImplicitTransactionsTest {
                 .isEqualTo("1");
     }
 
+    /** The rival comes before the COPY, or while it waits for its rows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            true # ALTER TABLE t@ ADD m int DEFAULT 7 # 1|10|5|7 2|20|5|7 3|0|5|7 4|4|5|7
+            true # ALTER TABLE t@ ALTER d SET DEFAULT 6 # 1|10|5 2|20|5 3|0|5 4|4|5
+            true # TRUNCATE t@ # 3|0|5 4|4|5
+            false # ALTER TABLE t@ DROP d # 1|10 2|20 3|0 4|4
+            """)
+    void norDoesItSplitOneAtACopy(boolean isBefore, String rival, String rows) throws Exception {
+        beside("ALTER TABLE t@ ADD d int DEFAULT 5");
+        runWithoutSync("INSERT INTO t@ (id, n) VALUES (3, 0)");
+        if (isBefore) {
+            beside(rival);
+        }
+        writer.send(parse(named("COPY t@ (id, n) FROM STDIN")), BIND, EXECUTE).readThrough('G');
+        if (!isBefore) {
+            beside(rival);
+        }
+        assertThat(writer.send("d4\t4\n", "c", SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
+
+        assertThat(rows()).isEqualTo(rows);
+        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) FROM t@ WHERE id > 2")))
+                .isEqualTo("1");
+    }
+
     @Test
     void aLaterStatementMeetsTheRivalsRowAndReturnsWhatIsCommitted() throws Exception {
         runWithoutSync("UPDATE t@ SET n = 0 WHERE id = 1");

@@ -71,17 +71,19 @@ public final class CopyIn {
         this.context = context;
         this.options = CopyOptions.of(copy.options());
         // Once its rows have come, a COPY cannot start again with a newer catalog.
-        Catalog.Table current = context.newestCatalog()
-                .requireTable(context.tableInCatalog(requireNonNull(copy.table())))
+        Catalog newest = context.newestCatalog();
+        context.held().follow(newest);
+        Catalog.Table current = newest.requireTable(context.tableInCatalog(requireNonNull(copy.table())))
                 .requireNoHistory();
         if (!context.session().owns(current)) {
             context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
         }
-        List<Column> columns = current.schema().columns();
-        this.table = new Table.Stored(copy.table().name(), current.id(), current.schema());
-        this.names = copy.columns().isEmpty() ? usualColumns(current.schema()) : copy.columns();
-        this.positions = names.stream().map(current.schema()::positionOf).toList();
-        this.namedCells = current.schema().cellsOf(positions::contains);
+        TableSchema schema = context.held().columnsOf(current.id()).orElse(current.schema());
+        List<Column> columns = schema.columns();
+        this.table = new Table.Stored(copy.table().name(), current.id(), schema);
+        this.names = copy.columns().isEmpty() ? usualColumns(schema) : copy.columns();
+        this.positions = names.stream().map(schema::positionOf).toList();
+        this.namedCells = schema.cellsOf(positions::contains);
         this.types = positions.stream()
                 .map(position -> PgType.of(columns.get(position).type()))
                 .toList();
@@ -96,7 +98,7 @@ public final class CopyIn {
         this.defaults = new RowDefaults(
                 context,
                 columns,
-                current.schema().visibleColumns().stream()
+                schema.visibleColumns().stream()
                         .filter(position ->
                                 !positions.contains(position) || copy.options().containsKey("default"))
                         .toList());
@@ -142,7 +144,9 @@ public final class CopyIn {
         try (NewRows rows = new NewRows(context, table)) {
             readAll(reader, binary ? Formats.BINARY : Formats.TEXT, rows);
             TableSchema now = context.definitionOf(table.id(), table.name()).schema();
-            return hasLostOnlyDefaults(now) ? writeWithDefaultsOf(now, rows) : rows.write();
+            // After earlier rows of its transaction, it counts as made before any alteration, as they do.
+            boolean isFirst = context.held().columnsOf(table.id()).isEmpty();
+            return isFirst && hasLostOnlyDefaults(now) ? writeWithDefaultsOf(now, rows) : rows.write();
         }
     }
 
