@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>each sample from the smallest up, if its answer has enough {@link Precision};
  *   <li>the source, if the user's limits allow it;
  *   <li>the largest sample as a <em>last resort</em>, cell by cell: a figure that is too rough is left blank, and the rest is shown if it is
- *       worth showing. Only here does {@code best} differ. It keeps rougher figures, and lists of values that may lack the rare ones.
+ *       worth showing. Only here does {@code best} judge otherwise. It keeps rougher figures, and lists of values that may lack the rare ones.
  * </ol>
  *
  * <p>Samples are asked the {@link GaugedQuery}, so the rows that are judged are the rows that are sent. The {@link RateMemory} only lets a
@@ -55,6 +55,9 @@ final class AutomaticRate {
 
     /** That of the panel's family, if no similar query has been answered either. */
     private final Supplier<RateMemory> family;
+
+    /** That of all panels which sample the same tables, if the family is new too. Only {@code best} uses it, since dashboards ask many new panels at once. */
+    private final Supplier<RateMemory> ofTables;
 
     private final Supplier<GaugedQuery> gauged;
     private final QueryContext context;
@@ -76,6 +79,9 @@ final class AutomaticRate {
 
     /** What a choice asks of its gateway. */
     interface Reads {
+        /** The query's tables that have a sample. */
+        List<Long> sampledIds();
+
         /** Those of the rates that every sampled table of the query can be read at now. */
         List<Rate> ready(List<Rate> rates);
 
@@ -131,6 +137,8 @@ final class AutomaticRate {
         this.memory = query.panel().rateUnder(terms);
         this.similar = Suppliers.memoize(() -> query.similar().rateUnder(terms));
         this.family = Suppliers.memoize(() -> query.family().rateUnder(terms));
+        this.ofTables =
+                Suppliers.memoize(() -> query.ofTables(reads.sampledIds()).rateUnder(terms));
         this.query = query;
         this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query.bound()));
         this.context = context;
@@ -154,6 +162,7 @@ final class AutomaticRate {
                 .or(() -> similar.get().choice())
                 .map(Choice::rate)
                 .or(() -> family.get().leastOfFirstChoices())
+                .or(() -> auto.isBest() ? ofTables.get().leastUsualFirstChoice() : Optional.empty())
                 .orElse(rates.getFirst());
     }
 
@@ -442,6 +451,9 @@ final class AutomaticRate {
         if (mayLearn()) {
             if (of.equals(memory) && memory.choice().isEmpty()) {
                 family.get().noteFirstChoice(choice.rate());
+                if (auto.isBest() && choice.answerer() != Answerer.FEW_KEYS) {
+                    ofTables.get().noteFirstChoice(choice.rate());
+                }
             }
             of.keep(choice);
         }

@@ -45,7 +45,8 @@ record AutomaticReads(QueryServices services, PanelQuery written, List<Table.Sto
                 new AutomaticRate(new AutomaticReads(services, written, sampled, context), form, rates, context));
     }
 
-    private List<Long> sampledIds() {
+    @Override
+    public List<Long> sampledIds() {
         return sampled.stream().map(Table.Stored::id).distinct().toList();
     }
 

@@ -6,6 +6,7 @@ import io.minitable.query.execute.Panels.Scope;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.tree.Relation;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** One query, with its shape and with the {@link Panel} that it repeats. Each of those is found once, when it is first needed. */
@@ -55,6 +56,11 @@ final class PanelQuery {
     /** The same for all those of its {@linkplain QueryShape#familyHash family}. */
     Panel family() {
         return panels.of(Scope.FAMILY, shape().familyHash());
+    }
+
+    /** The same for all those that read the samples of these tables. */
+    Panel ofTables(List<Long> sampledIds) {
+        return panels.of(Scope.TABLES, Set.copyOf(sampledIds).hashCode());
     }
 
     PanelCost costAt(Rate rate) {

@@ -26,7 +26,9 @@ final class Panels {
         /** Those whose shapes are {@linkplain QueryShape#similarityHash similar}. They start at the same automatic rate. */
         SIMILAR,
         /** Those of one {@linkplain QueryShape#familyHash family}. They are expected to cost the same, and mostly to need the same rate. */
-        FAMILY
+        FAMILY,
+        /** Those that sample the same tables. A sample that is too small for nearly all of them is not tried. */
+        TABLES
     }
 
     /** A hash is enough, since a panel compares the whole shape before it gives out anything that an answer is computed from. */

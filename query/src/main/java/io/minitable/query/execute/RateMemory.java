@@ -1,13 +1,12 @@
 package io.minitable.query.execute;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.EvictingQueue;
 import io.minitable.core.Rate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +20,23 @@ final class RateMemory {
     private static final double ROOM_TO_STEP_DOWN = 0.75;
 
     /** A sample that is too large costs ten times the scan, and one that is too small only its plan. So a family skips a rate only if so many members in a row did. */
-    private static final int FIRST_CHOICES = 4;
+    private static final int FAMILY_CHOICES = 4;
+
+    /** Panels that share only their tables tell less of each other. */
+    private static final int LEAST_TABLE_CHOICES = 16;
+
+    private static final int MOST_CHOICES = 32;
+
+    /** If only one in so many could do with a smaller sample, skipping it adds a seventh to the scans that the others need anyway. */
+    private static final int PANELS_TO_SKIPPED = 8;
 
     private final Ticker ticker;
     private final SourceBackoff source;
     private @Nullable Choice choice;
     private long chosenNanos;
 
-    /** Only a family's memory has any. */
-    private final Queue<Rate> firstChoices = EvictingQueue.create(FIRST_CHOICES);
+    /** Oldest first. Only the memory of a family or of some tables has any. */
+    private final List<Rate> firstChoices = new ArrayList<>();
 
     /**
      * The settings that bear on a choice.
@@ -68,14 +75,29 @@ final class RateMemory {
         }
     }
 
-    /** Notes the smallest rate that a new member of this family has found worth a try. A refusal counts as the largest. */
+    /** Notes the smallest rate that a new member has found worth a try. A refusal counts as the largest. */
     synchronized void noteFirstChoice(Rate rate) {
+        if (firstChoices.size() == MOST_CHOICES) {
+            firstChoices.removeFirst();
+        }
         firstChoices.add(rate);
     }
 
-    /** Where the next new member starts. It is empty until there have been enough. */
+    /** Where the next new member of a family starts. It is empty until there have been enough. */
     synchronized Optional<Rate> leastOfFirstChoices() {
-        return firstChoices.stream().min(Comparator.naturalOrder()).filter(_ -> firstChoices.size() == FIRST_CHOICES);
+        return firstChoices.reversed().stream()
+                .limit(FAMILY_CHOICES)
+                .min(Comparator.naturalOrder())
+                .filter(_ -> firstChoices.size() >= FAMILY_CHOICES);
+    }
+
+    /** Where the next new panel of some tables starts, which is above the rates that hardly any could use. It is empty until there have been enough. */
+    synchronized Optional<Rate> leastUsualFirstChoice() {
+        return firstChoices.stream()
+                .sorted()
+                .skip(firstChoices.size() / PANELS_TO_SKIPPED)
+                .findFirst()
+                .filter(_ -> firstChoices.size() >= LEAST_TABLE_CHOICES);
     }
 
     SourceBackoff source() {

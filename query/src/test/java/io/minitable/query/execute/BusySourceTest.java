@@ -15,6 +15,11 @@ class BusySourceTest extends OnCrawlTables {
     /** Its tablet servers take a minute to count keys. A read fails with the name of what it would have read. */
     private static final class BusyCluster implements AutomaticRate.Reads {
         @Override
+        public List<Long> sampledIds() {
+            return List.of();
+        }
+
+        @Override
         public List<Rate> ready(List<Rate> rates) {
             return rates;
         }

@@ -48,6 +48,11 @@ record LocalAutomaticRate(
     }
 
     @Override
+    public List<Long> sampledIds() {
+        return List.of();
+    }
+
+    @Override
     public List<Rate> ready(List<Rate> declared) {
         return declared;
     }
