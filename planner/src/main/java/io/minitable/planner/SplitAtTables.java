@@ -149,11 +149,12 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder, boolean isSet) {
     /** Drops unused projections, and separates the conditions that can run beside the rows from the others. */
     private Relation narrowed(Relation relation, Set<Variable> needed) {
         if (relation instanceof Project project) {
+            Set<Variable> below = Set.copyOf(project.input().columns());
             // A use of an outer row, even an idle one, is what has random() drawn again for each of them.
-            boolean isDrawn = Trees.containsScalar(project, Scalars::isVolatile);
             List<Binding> kept = project.bindings().stream()
                     .filter(binding -> needed.contains(binding.variable())
-                            || (isDrawn && !project.input().columns().containsAll(Trees.variables(binding.value()))))
+                            || (!below.containsAll(Trees.variables(binding.value()))
+                                    && Trees.containsScalar(project, Scalars::isVolatile)))
                     .toList();
             return new Project(
                     project.input(), kept.isEmpty() ? List.of(reads.variables().bind("row", Constant.TRUE)) : kept);
