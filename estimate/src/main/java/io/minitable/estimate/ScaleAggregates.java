@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,8 @@ final class ScaleAggregates {
         var ofRows = new RowAggregates(scaling, input, aggregation, keys, aggregates);
         List<Binding> results = new ArrayList<>();
         for (Binding binding : aggregation.aggregates()) {
-            Read result = estimate(binding, isExact, mergesRows, ofRows);
+            Read result = boundOfCheckedExtreme(binding, isExact, mergesRows, ofRows)
+                    .orElseGet(() -> estimate(binding, isExact, mergesRows, ofRows));
             meanings.put(
                     binding.variable(),
                     result.meaning().perGroup(result.meaning().isPerGroup() && !keys.isEmpty()));
@@ -211,6 +213,29 @@ final class ScaleAggregates {
             dependsOnGrouping = true;
             picksGroups = true;
         }
+    }
+
+    /**
+     * In a judged query an extreme of sampled rows is {@linkplain PartialAnswers exact or refused}, and so is its own bound. Power BI has one in
+     * each distinct count, as in {@code count(DISTINCT x) + max(CASE WHEN x IS NULL THEN 1 ELSE 0 END)}.
+     */
+    private Optional<Read> boundOfCheckedExtreme(
+            Binding binding, boolean isExact, boolean mergesRows, RowAggregates ofRows) {
+        Aggregate bound = (Aggregate) binding.value();
+        if (!scaling.isJudged()
+                || isExact
+                || !input.shape().isRows()
+                || bound.side() == Side.ESTIMATE
+                || !RowAggregates.EXTREMES.contains(bound.name())
+                || restsOnEstimates(reader.counting().read(bound, Claims.BOTH).meaning())) {
+            return Optional.empty();
+        }
+        Read extreme =
+                estimate(new Binding(binding.variable(), bound.withSide(Side.ESTIMATE)), false, mergesRows, ofRows);
+        ValueKind kind = reader.kinds().of(binding.variable()).kind();
+        reader.kinds().declare(binding.variable(), ValueKind.EXACT);
+        return Optional.of(new Read(extreme.scalar(), Meaning.STATISTIC))
+                .filter(_ -> kind instanceof ValueKind.Bound || kind instanceof ValueKind.Exact);
     }
 
     private Read estimate(Binding binding, boolean isExact, boolean mergesRows, RowAggregates ofRows) {

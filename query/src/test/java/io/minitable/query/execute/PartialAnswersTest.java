@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,8 @@ class PartialAnswersTest extends OnShops {
                 "SELECT region, count(*), 'day ' || max(day) FROM sales GROUP BY 1",
                 "SELECT region, count(*) FROM sales GROUP BY 1 ORDER BY max(price) DESC LIMIT 1",
                 "SELECT region, count(*) FROM sales GROUP BY 1 HAVING max(day) > 5 OR region = 0",
+                "SELECT count(*) + 100000 * max(day) FROM sales",
+                "SELECT region, count(*) / max(price) FROM sales GROUP BY 1",
                 "SELECT max(day), sum(n) FROM (SELECT day, count(*) n FROM sales GROUP BY 1) t"
             })
     void anExtremeThatAnotherRowMayPassIsRefused(String sql) {
@@ -65,6 +68,19 @@ class PartialAnswersTest extends OnShops {
             })
     void anExactExtremeStandsBesideEstimates(String sql) {
         assertThat(automatic(sql)).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(DISTINCT nullif(till, 7)) + max(CASE WHEN nullif(till, 7) IS NULL THEN 1 ELSE 0 END) FROM sales",
+                "SELECT count(*) / (max(aisle) - min(aisle) + 1) FROM sales",
+                "SELECT sum(score) / max(region + 1) FROM sales WHERE region = 0 GROUP BY region"
+            })
+    void anEstimateThatIsComputedWithAnExactExtremeHasBounds(String sql) {
+        assertThat(((Number) automatic(sql).getFirst().getFirst()).doubleValue())
+                .isCloseTo(
+                        ((Number) tables.run(sql, null, 1).getFirst().getFirst()).doubleValue(), withinPercentage(5));
     }
 
     @ParameterizedTest

@@ -134,6 +134,9 @@ SELECT aisle, count(*)::float8 / lag(count(*), 1, 5000) OVER (ORDER BY aisle) FR
 SELECT region, avg((jsonb_build_object('n', moment) ->> 'n')::int) FROM sales GROUP BY 1;
 SELECT region, sum(score * (1 - calendar.id / 20.0::float8)) FROM sales JOIN calendar ON calendar.id = day GROUP BY 1;
 SELECT aisle, sum(prize * (1 - calendar.id / 20.0::float8)) FROM sales JOIN calendar ON calendar.id = day GROUP BY 1;
+SELECT region, count(DISTINCT nullif(till, 7)) + max(CASE WHEN nullif(till, 7) IS NULL THEN 1 ELSE 0 END) FROM sales GROUP BY 1;
+SELECT region, count(*) * (1 + max(fraud)) FROM sales GROUP BY 1;
+SELECT region, sum(score) / max(price) FROM sales GROUP BY 1;
 
 -- halves: no formula has bounds for these. Each is asked under best, with its error.
 SELECT word, count(*) FROM sales, regexp_split_to_table(till % 30 || ' ' || shop % 30, ' ') word GROUP BY 1;
