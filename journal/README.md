@@ -124,6 +124,7 @@ specification that it was built to. None of them is in this repository.
 - [Outliers that no sample has](source-tails.md)
 - [Tails that outlive leaders](tails-on-every-replica.md)
 - [Tails through relays](tails-through-relays.md)
+- [Tails before the first panel, and dashboards under `best`](tails-before-the-first-panel.md)
 - [Bounds of ratios and other expressions](expression-bounds.md)
 - [Keeping a greedy query from failing its neighbours](gateway-memory.md)
 - [One account of a node's memory](memory-account.md)

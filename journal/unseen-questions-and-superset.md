@@ -91,7 +91,7 @@ A sum also has the shards compute nine aggregates more, so one panel had 42 wher
 | A new panel starts at the least rate that its family's last four new members needed | One plan in place of one for each rate, by a test's count. Not timed. |
 
 The unseen `grocery-sales` first ran under `best` with 20 million rows on overloaded cores, on a draft of 21f5daf2, so only its counts mean anything. Of 682 panels 88% were refused and 23 timed out. Two thirds of the refusals
-awaited the scan for outliers, which had not ended after four minutes. Whether that was for want of CPU, or because tablets moved and merged, was not traced.
+awaited the scan for outliers, which had not ended after four minutes. Whether that was for want of CPU, or because tablets moved and merged, was [traced later](tails-before-the-first-panel.md): it was both.
 
 **Not built:** skipping a rate because the last one's error was large. Small samples mostly give an infinite error, which predicts nothing, and a wrong skip costs ten times the scan to save one plan.
 A repeated sum's cost against a fixed rate, 2.3 times, was not measured again.
