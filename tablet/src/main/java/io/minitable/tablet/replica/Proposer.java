@@ -75,7 +75,7 @@ public final class Proposer {
     private final RandomGenerator random;
     private final ProposalTurns turns;
     private final WriteWindow window;
-    private final Intake intake;
+    private final ClientHold clientHold;
     private final Runnable askAgain = this::drain;
     private final NodeTime time;
     private final StoreKeeper keeper;
@@ -107,7 +107,7 @@ public final class Proposer {
             Environment environment,
             ProposalTurns turns,
             WriteWindow window,
-            Intake intake,
+            ClientHold clientHold,
             NodeTime time,
             StoreKeeper keeper,
             Replica replica,
@@ -116,7 +116,7 @@ public final class Proposer {
         this.random = environment.random();
         this.turns = turns;
         this.window = window;
-        this.intake = intake;
+        this.clientHold = clientHold;
         this.time = time;
         this.keeper = keeper;
         this.replica = replica;
@@ -144,7 +144,7 @@ public final class Proposer {
         boolean canWait = !isLarge && TabletMethods.urgencyOf(request) == Urgency.NONE;
         isUrgent = !canWait || (isUrgent && !waiting.isEmpty());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
-        intake.track(WriteWindow.weightOf(request), result);
+        clientHold.track(request, result);
         turns.track(result, request.getAwaited(), !canWait);
         if (isLarge) {
             rows.loaded().thenRun(this::drainNext);
@@ -338,7 +338,7 @@ public final class Proposer {
                         "Nothing was written. Free some space, or drop a table."));
             } else if (loop.nanoTime() - waiting.getFirst().sinceNanos() > MAX_WAIT.toNanos()) {
                 if (window.isInLine(askAgain)) {
-                    intake.noteRefusal(replica.id());
+                    clientHold.noteRefusal(waiting.getFirst().request());
                 }
                 refuseFirst(SqlState.OVERLOADED.error(
                         "tablet " + replica.id() + " is not keeping up with its writes",

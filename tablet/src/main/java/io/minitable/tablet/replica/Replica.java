@@ -92,7 +92,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 environment,
                 turns,
                 replicas.writeWindow(),
-                replicas.intake(),
+                replicas.clientHold(),
                 replicas.time(),
                 keeper,
                 this,

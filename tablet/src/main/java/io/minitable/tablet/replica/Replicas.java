@@ -70,7 +70,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final TransferPace pace;
     private final ProposalTurns turns;
     private final WriteWindow writeWindow;
-    private final Intake intake;
+    private final ClientHold clientHold;
     private final Worker sender;
     private final DrainTurns drainTurns;
     private final HeardCommits heardCommits = new HeardCommits();
@@ -105,7 +105,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.pace = new TransferPace(environment, keeper);
         this.turns = new ProposalTurns(environment, clock, settings.proposalInterval());
         this.writeWindow = new WriteWindow(environment.loop(), environment.meters());
-        this.intake = new Intake(environment.loop(), writeWindow, environment.rpc()::holdClients);
+        this.clientHold = new ClientHold(environment.loop(), writeWindow, environment.rpc()::holdClients);
         keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
@@ -122,8 +122,8 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return writeWindow;
     }
 
-    Intake intake() {
-        return intake;
+    ClientHold clientHold() {
+        return clientHold;
     }
 
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */

@@ -1,6 +1,9 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Urgency;
+import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -14,7 +17,7 @@ import java.util.function.Consumer;
  * <p>That holds up reads and other tablets' writes too. So it begins only once several tablets have had to refuse writes for want of room
  * in the {@link WriteWindow}, and ends when none has waited for room for a second. On the loop only.
  */
-final class Intake {
+final class ClientHold {
     private static final int LEAST_REFUSING_TABLETS = 3;
     private static final int WINDOWS_IN_HAND = 4;
     private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -27,14 +30,18 @@ final class Intake {
     private long seenWaits;
     private boolean isHeld;
 
-    Intake(Loop loop, WriteWindow window, Consumer<Boolean> holdClients) {
+    ClientHold(Loop loop, WriteWindow window, Consumer<Boolean> holdClients) {
         this.loop = loop;
         this.window = window;
         this.holdClients = holdClients;
     }
 
     /** Takes a write that is in hand until the future has completed. */
-    void track(int weight, CompletableFuture<?> result) {
+    void track(WriteRequest request, CompletableFuture<?> result) {
+        if (!canBeHeld(request)) {
+            return;
+        }
+        int weight = WriteWindow.weightOf(request);
         weightInHand += weight;
         review();
         result.thenRun(() -> {
@@ -44,13 +51,19 @@ final class Intake {
     }
 
     /** Notes that a tablet has refused a write while it stood in the window's line. */
-    void noteRefusal(long tabletId) {
+    void noteRefusal(WriteRequest request) {
+        if (!canBeHeld(request) || isOn()) {
+            return;
+        }
         if (refusingIds.isEmpty()) {
             awaitCalm();
         }
-        if (!isOn()) {
-            refusingIds.add(tabletId);
-        }
+        refusingIds.add(request.getTabletId());
+    }
+
+    /** A commit's rows and a leader's own sweeps come whether or not clients are held, so counting them could hold those without end. */
+    private static boolean canBeHeld(WriteRequest request) {
+        return TabletMethods.urgencyOf(request) != Urgency.HIGH && !request.hasSweptKeys();
     }
 
     private boolean isOn() {
