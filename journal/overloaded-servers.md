@@ -95,6 +95,16 @@ In that run a leader handed over as soon as it had been saturated for half a sec
 
 A model that read the change found that `ClientHold` also counted the rows of commits, which it cannot hold. A long `COPY` could thus have held every point read. It now counts only what it can hold.
 
+The 72 servers then ran 7e4ea0439, which has these mends, once and on other machines:
+
+| | the old code | the first version | 7e4ea0439 |
+| --- | --- | --- | --- |
+| worst age while two machines are starved, s | 0.5 | 2.9 | mostly 0.3, once 0.8 and once 1.8 |
+| with a zone away too | 29 | 12 | 6 |
+| missed panels | 983 | 91 | 0 |
+
+Its calm write p99 was 300 to 1,000 ms, where the old code's was 100. Three of its clients' machines lost three cores to their hosts, so that run does not tell whether the window costs calm writers anything.
+
 ## What is open
 
 - **A follower that has fallen behind stops the watermark once it is needed,** until it has caught up. That took 2 to 5 s here after half a minute of starvation, and has no bound.
