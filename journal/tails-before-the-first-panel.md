@@ -32,6 +32,10 @@ which had a path of their own. Pieces have the usual priority once a gateway has
 
 `TailScansTest` has a case for the merges, the restart and the column, and each fails on 91271f74. The priority has no test.
 
+**The price** is that every replica of a large sampled table follows its writes, whether or not anyone asks for bounds. `workload` wrote 120,000 mutations in 40 s to three replicas, once with `tablet.tail_table_bytes` at 1 and once at 1000GB.
+The threads that fold took 5.6 µs a mutation in all, or 1.9% of the tablet servers' CPU. That CPU was 35.3 s with tails and 35.7 s without, on crowded cores. Imports were not measured, and nor was the tails' memory.
+A large commit on such a table now always waits for its rows to be shown to the tails, as it did only once they had been asked for.
+
 ## Dashboards
 
 These are 4 million rows of `grocery-sales` in two shards, with one replica a tablet, 200 writes a second and large scans refused. Every few seconds a tablet moves, merges and splits. **Each line is one run, and no answer was checked.**
@@ -58,7 +62,7 @@ One connection on idle cores shows why. A panel under `best` took a gateway 700 
 | change | gain, by itself |
 | --- | --- |
 | A panel of a new family skips the rates that at most an eighth of its table's last new panels could use | The second line's third minute, in which keeping tails unasked plays no part. Rates that were tried in vain had been over half of the gateways' work. |
-| An exact `min` or `max` is its own bound | Power BI's `count(DISTINCT x) + max(CASE WHEN x IS NULL THEN 1 ELSE 0 END)` went from always refused to answered in 20 of 20. It is one panel in 30 there. |
+| An exact `min` or `max` is its own bound | Power BI's `count(DISTINCT x) + max(CASE WHEN x IS NULL THEN 1 ELSE 0 END)` went from always refused to answered in 20 of 20. It is one panel in 30 there. The gate has three new cases of it. |
 | A projection no longer searches all the tree below it for a volatile call | It was 3% of the profile. Not timed. |
 | A tail finds a cell's column in an array, and skips empty sets | A change to 12 numeric columns takes 1.4 µs, from 2.1 to 2.5, in one warm thread. |
 
