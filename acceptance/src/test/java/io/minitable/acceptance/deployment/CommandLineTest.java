@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -251,7 +252,9 @@ class CommandLineTest {
                 .isEqualTo("rwx------");
     }
 
+    /** The demo sizes its load to all the cores, so {@code bin/test} runs it before the machine is full. */
     @Test
+    @Tag("demo")
     void theDemoComparesAndLeavesNothingBehind() throws Exception {
         assertThat(run(0, "demo --seconds 1 --base-port " + ports.first()))
                 .containsPattern("lang +exact +10% sample +1% sample +0.1% sample +auto: \\S+")
