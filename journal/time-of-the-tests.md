@@ -40,6 +40,27 @@ The AOT cache was not tried. The workers take about 11 of a start's 60 seconds, 
   Surefire has no order by a list, so a part of their own is also how they start first.
 - The nodes, commands and test JVMs of the other classes have no C2. That includes five classes of faults and operations with a light workload, which restart their nodes often.
 
+## The first run in parts
+
+It was of 33bde9ad, with nine classes of `acceptance` and four of `load` at a time. It had only 17 to 22 of the 32 cores: other work shared the machine, and the host took 10 to 27% of it.
+The build and the installers together took under 5 minutes. It was stopped after 31, with 57 of 143 acceptance classes and about 90 of `lab`'s done. So **its time says little, and the gain of the overlap has not been measured.**
+
+| part | CPU-seconds after 27 minutes, without most workers | a guess for the whole |
+| --- | --- | --- |
+| `acceptance` | 10,600 | 27,000 |
+| `load` | 7,600 | 10,000 |
+| `units`, with the build | 4,400 | 6,000 |
+| `lab` | 3,200 | 6,000 |
+
+With the workers that makes about 50,000, which is 32 minutes with 30 real cores, and over 40 with fewer than 23.
+
+- **One test failed.** The demo sizes its load to all the cores, and a million rows did not fit in its three minutes. It now runs with the product's options, before the other classes of its part. Then it passed in 88 s on 16 shared cores.
+- `units` had under three cores with three forks, and was still in `query` at the end. It now has five.
+- The longest classes were `CrowdsTest`, `StoredFormatsTest` and `SmallHeapTest`, each unfinished after 15 minutes or more, and `OperationsTest`, `CommandLineTest` and `FearedFailuresTest`, with 15 to 16. None has been split.
+- The threads for sockets and ticks of controllers and tablet servers took a third of the CPU of `acceptance`. Ticks cost by the second, so more clusters at once waste more.
+
+If more is needed, the serial collector and the archive are next, and then the workers' C2.
+
 ## Two flaky tests
 
 - `IdleResultsTest` gives a worker 3 s to fill a spool, and missed that once at a load average of 100. The test is unchanged. The unit tests now have a higher priority than the other parts.
