@@ -18,12 +18,12 @@ enum PlantedBug {
             "highestFloor, slowest.value(),",
             "Math.min(highestFloor, 0), slowest.value(),"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
-            313,
+            3717,
             "tablet.state.Capture",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
     A_SPLITS_CHILD_FORGETTING_LAST(
-            217,
+            3812,
             "tablet.state.Tablet",
             "right, TabletProgress.newBuilder().setLast(last)",
             "right, TabletProgress.newBuilder().setLast(0)"),
@@ -49,7 +49,7 @@ enum PlantedBug {
             1749, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
     A_MISSING_FSYNC(2626, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            1813,
+            2312,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -64,12 +64,12 @@ enum PlantedBug {
     EVERY_LEADER_ON_ONE_BRANCH(751, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(3626, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            3626,
+            1654,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            2072, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+            1813, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
     BEATS_WAITING_BEHIND_A_LARGE_ENTRY(624, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
             3755,
@@ -84,13 +84,13 @@ enum PlantedBug {
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
-            11251,
+            5719,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
             "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
     A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
-            10687,
+            8735,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "if (hasLeader && !(",
@@ -103,7 +103,7 @@ enum PlantedBug {
             "highest = Math.max(highest, state.getHeldAt());",
             "highest = highest == 0 ? state.getHeldAt() : Math.min(highest, state.getHeldAt());"),
     A_FRONTIER_PASSING_A_HELD_PART(
-            686, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
+            3437, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
     A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(
             3876,
             Runs.COMMITS,
