@@ -208,3 +208,4 @@ specification that it was built to. None of them is in this repository.
 - [The promises and tests that are weaker than 0.5.0's](promises-and-tests-since-0.5.md)
 - [The promises and tests that the speed work weakened](promises-and-tests-beside-the-speed-work.md)
 - [The promises and tests that offers and histories weakened](promises-and-tests-beside-offers-and-histories.md)
+- [The promises and tests of 0.6, against those of 0.5.0](promises-and-tests-of-0.6.md)

@@ -10,6 +10,6 @@
 
 **Rejected.** Failing with `40001`, as a block does: a query string never gives that. Moving the held rows to the new columns: the statements that the commit may run again are bound to the old ones.
 
-**What is left.** A `COPY` during which a column with a default is dropped still takes the new columns, and so commits earlier writes to its table first. That was found by reading.
+**A second case.** A `COPY` still took the newest columns, and so committed earlier writes to its table first. It now keeps those of the held rows (7e4ea0439).
 
 **Test.** `ImplicitTransactionsTest.aRivalsChangeToTheTableDoesNotSplitIt`.
