@@ -90,4 +90,26 @@ It took 371 core-hours.
 
 Servers now limit their writers by their own lateness, which has run on one machine only. There the clients have few peers, and no packet costs a tunnel's CPU.
 Does the watermark go on when machines of a real cluster lose most of their cores, also while a zone is away? The smallest cluster for that is the 72 servers again, with the old and the new code on the same machines, and busy loops on two of them.
-Only if it does, 1,008 servers run once more.
+Only if that predicts the targets, 1,008 servers run once more.
+
+## The fourth answer: no panel is missed, and no target is predicted
+
+Three clusters of 72 servers took 144,000 mutations a second from 130 or 140 clients. After a calm stretch, a real-time loop took 62% of every core of two machines in two zones, in slices of 2 to 19 ms. Later the third zone was cut off for 20 s, so that those machines were needed.
+**Each row is one run,** with 25 to 60 s for each column. All five histories passed `check` for the two smaller samples. [The mends](overloaded-servers.md) have their own page.
+
+| ms: age p50, p99; write p50, p99 | calm | two machines are starved | a zone is away too, and returns | missed, of 9,500 |
+| --- | --- | --- | --- | --: |
+| first cluster, 91271f74 | 92, 277; 28, 166 | 96, 285; 26, 81 | 12,648, **30,540**; 322, 26,214 | 983 |
+| first cluster, the first version (3efabbc9) | 80, 274; 27, 121 | 241, **2,703**; 33, 5,898 | 4,129, 12,321; 89, 31,851 | 91 |
+| second cluster, 7e4ea043 | 125, 367; 48, 746 | 235, 983; 61, 1,163 | 1,188, 6,160; 133, 20,972 | none |
+| third cluster, the final code (0243ac90) | 225, 959; 48, 1,163 | 295, 1,663; 70, 2,007 | 1,106, 5,866; 185, **23,855** | none |
+| third cluster, 91271f74 | 174, 2,523; 43, 893 | 241, 1,950; 54, 1,278 | 1,262, 7,733; 179, 5,407 | none |
+
+- **The old code failed as on 1,008 servers in one run of two, and the mended code in none of two.** That is thin evidence by itself. The runs on one machine show the cause and its end more surely.
+- **The hosts decided more than the code did.** In the third cluster they took 4 to 5 of 8 cores from two servers' machines during the new code's calm stretch, and up to 4.8 from another during the old code's. Clients' machines lost as much. So no column there is calm, and the mends' cost without faults is still unknown.
+- **With both faults, writers wait far longer than they did,** where the old code got through: 24 s against 5.4 at p99. That is the trade that was meant, but not its size.
+- The first version passed on one machine, and made starvation alone ten times worse here. The benchmark on one machine had starved one member of a team, and here two were.
+
+None of this predicts an age p99 of 250 ms or a write p99 of 100, so **1,008 servers did not run again.** Their last run, with its 28% of missed panels, is of the code before the mends.
+
+It took 85 core-hours.
