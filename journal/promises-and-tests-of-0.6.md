@@ -15,7 +15,7 @@ For the other tests it relies on the three earlier reviews: [of atomic commits](
 | The manual said that only a Java client of 0.5 starves at a key that commits keep locking, and advised the new client. That one only polls too. | The manual is corrected. The starving remains. |
 | The design notes said that a commit's steps are never held. They are, on a connection with 128 kB of other requests waiting. | Corrected. |
 | The guarantees lacked two limits that other pages had, and the known issues said that every table waits for a query to be scanned. | Corrected. |
-| While a controller of 0.5 leads, a reload's `_commit_ts` can still lie below a watermark that lacked its rows. Only `docs/writes.md` says so, and no test shows it now. | Open. It is 0.5's own fault, and [cannot be mended](locks-on-disk.md). |
+| While a controller of 0.5 leads, a reload's `_commit_ts` can still lie below a watermark that lacked its rows. The README now says so too. No test shows it. | Open. It is 0.5's own fault, and [cannot be mended](locks-on-disk.md). |
 | Three of `bin/test`'s four parts would pass if their pattern matched no class. | Open. It matches every class today, and a part that fails fails the whole. No finished run was there to count. |
 
 No loss, wrong answer or ungated field was found in the tails' pieces, the digests, the renewal of kept results, a history's lost times, the hold during a reload, or the write window.
@@ -54,7 +54,7 @@ No loss, wrong answer or ungated field was found in the tails' pieces, the diges
 | **Other statements of the manual** | | |
 | Only the S3 endpoint is contacted. | So is a proxy that the environment names. | **None given.** Only the sentence was changed. |
 | `import` is no slower than 0.5.0's. | It is 14% slower at the median. | **None given:** [not traced](cost-of-atomic-commits.md). |
-| Two targets | Panels refused as biased may be 5%, not 2%. Useful answers must be 35 of 100 under `auto` and 60 under `best`, not two thirds. | **None given.** |
+| Two targets | Panels refused as biased may be 5%, not 2%. Useful answers must be 35 of 100 under `auto` and 60 under `best`, not two thirds. | **None given** in the journal. They are the targets that were set for 0.6 before its work began. |
 | **Tests** | | |
 | `Rescuer` | It excuses a listed part of a commit after a force, and recovers a forgotten table that is the home of a held part. | The two promises above |
 | `KeyHistory` | In a shard that leaves the value out, a row passes at any unlearnt timestamp up to the watermark, if its key has a write in doubt. | Only a value names a write. Shards with values are judged as before. |
