@@ -197,6 +197,7 @@ specification that it was built to. None of them is in this repository.
 - [Settings and certificates that change while nodes run](live-settings.md)
 - [A table's first sample, and reads of its source](the-first-watermark.md)
 - [Old bugs, old data and the archive, checked before the fourth release](checks-before-a-release.md)
+- [Old bugs' scripts, old data, and the first use of 0.6's features](old-scripts-and-first-users-of-0.6.md)
 - [Figures of earlier code](earlier-figures.md)
 - [A hundred questions about a crawl](a-hundred-questions.md)
 - [The speed of the features beside the main job](other-features.md)
