@@ -85,6 +85,7 @@ specification that it was built to. None of them is in this repository.
 - [The layout of a shard](sample-store.md)
 - [Dashboards on shards of real size](dashboards-at-real-size.md)
 - [The first release on its own ten panels](first-release-figures.md)
+- [The main job on three releases](three-releases.md)
 - [Column blocks in place of DuckDB](column-store.md)
 - [Refreshing a panel instead of scanning again](refresh.md)
 - [The scan executor](scan-executor.md)

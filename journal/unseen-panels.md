@@ -179,3 +179,88 @@ A mistake: the first sharing of reads also took a list of rows for a finer group
 | groups of 700,000 to 800,000 groups, a pivot of articles by week, "other" by a rank | They took about 5 s or more on the crowded cores, and were not profiled. |
 | rows against their group's mean | As [before](a-samples-own-groups.md#what-is-left), every refresh scans the whole and its halves. |
 | a distinct count above a join to ranges; `EXISTS` over a row's own `unnest`; tiles that sum another column; joins of two samples | Rows are fetched. |
+
+## A mobile network
+
+`bench/mobile-network` is an operator's usage records, keyed by subscriber, with two dimensions and 40 panels in eight styles. It was written from the users' manual and the format of `holes.json`, without sight of the
+query code, of this journal or of another folder's SQL. Data and panels are synthetic and model-written. The panels were tried only on PostgreSQL before they were committed as 35ba3fdc, and none has changed since.
+
+Three things came between that commit and the first run. Three filters got ranges for new thresholds, which makes the load harder (3d7765e4). A rehearsal of [another comparison](three-releases.md) ran most of the
+panels on 162becc and on 0.5.0, and nothing was tuned to it. And the check, which called `{32.275999999999996}` wrong for `{32.276}`, now gives an array's fractions the tolerance of other fractions (8effc299).
+
+### Its first run, as it was
+
+"Before" is 35ba3fdc with those two commits. "After" is 33bde9ad, which has cheaper [digests](cost-of-a-repeat.md) among its changes. They ran alternately, each time from a copy of the loaded cluster and with new analysts,
+on a 32-core AMD EPYC virtual machine. The two set-ups below ran at the same time, on 16 cores each, and nothing else did. **The third run of "after" was lost to the clock,** since PostgreSQL took 7 minutes over each check of the 1% sample.
+
+```sh
+CORPUS=bench/mobile-network SAMPLE_CORES=4 STAGES='first steady verify' bench/dashboards --rows 20000000
+```
+
+That is half of two real shards' rows and cores, at true rates, with 300 analysts and 1,000 changes a second. Times are in milliseconds. Ages and refusals are of the 1% sample, and the rest of all three rates.
+
+| steady, two minutes | misses, of 6,000 | age p50; p99 | dashboard p50; p99 | refused, of 2,000 | CPU-seconds: shards; gateways |
+| --- | --- | --- | --- | --- | --- |
+| target | none | p99 of 100 | p99 of 250 | 100 | |
+| before, 1 | none | 58; 385 | 58; 2,605 | 154 | 357; 69 |
+| after, 1 | none | 56; **330** | 60; **1,565** | **173** | 337; 73 |
+| before, 2 | none | 59; 401 | 54; 1,483 | 163 | 335; 67 |
+| after, 2 | none | 57; **285** | 60; **803** | **170** | 324; 75 |
+| before, 3 | none | 60; 305 | 57; 469 | 169 | 295; 69 |
+
+| the first minute | misses, of 3,000 | age p50; p99 | dashboard p50; p99 | refused, of 1,000 |
+| --- | --- | --- | --- | --- |
+| target | none | | p99 of 1,000 | 50 |
+| before, 1 | 1, marked stale | 125; 2,310 | 1,090; 19,399 | 98 |
+| after, 1 | none | 115; 1,540 | 786; **21,234** | 96 |
+| before, 2 | none | 103; 1,020 | 492; 23,462 | 95 |
+| after, 2 | none | 124; 1,270 | 987; **27,918** | 85 |
+| before, 3 | 1, marked stale | 72; 5,734 | 315; 22,282 | 82 |
+
+**Only the target for misses is met,** and every other figure is worse than the grocery chain's. The runs of one commit differ more than the two commits do, so no gain is shown. Over all three rates, 12 to 13% of the panels were refused.
+
+| the slowest panels at 1%, steady | kind | after: medians; longest | before: longest |
+| --- | --- | --- | --- |
+| `sessions_above_their_app` | Rows against their group's mean | 264 to 281; 1,122 | 4,620 |
+| `activation_cohorts` | A distinct count of subscribers, by year and day | 53; 1,491 | 647 |
+| `destinations` | A join to nine prefixes by `LIKE` | 160 to 177; 1,360 | 958 |
+| `tenure_tiers` | A median under `= ANY` of an array column | 52 to 62; 946 | 872 |
+| `top_districts_by_maker` | Two dimensions, filtered by a top list | 84; 897 | |
+| `revenue_per_user` | A distinct count of subscribers, by week and tariff | 41 to 43; 524 | 1,597 |
+
+Only each run's five slowest were kept. `rating_errors`, `share_of_heaviest_sessions`, `revenue_cards` and `margin_rollup` also took 1.4 to 1.7 s once, in the first run of "before".
+The first and the third row are slow at the median, so their repeats may scan. In the first minute, the longest were mostly distinct counts by group: `attached_subscribers`, `revenue_per_user` and `activation_cohorts` took up to 28 to 35 s.
+None of this was profiled, and nothing was mended.
+
+| refused at 1%, steady | after: 1; 2 | kind |
+| --- | --- | --- |
+| `revenue_matrix` | 44; 53 | Power BI's distinct count, which adds a `max` for NULL, in each group |
+| `active_subscribers` | 40; 47 | One distinct count, whose bounds are not within twofold |
+| `subscriber_facts` | 46; 40 | Groups of a group for each subscriber, which needs a sample by site |
+| `corporate_access_points` | 30; 21 | The top few of 60 customers that are equal but for noise |
+| `worst_cells` | 10; 9 | The cells with the most drops, among near ties |
+
+The reasons come from a small run, which did not refuse `revenue_matrix`. It had 200,000 rows and no C2 compiler, on crowded cores. There `sessions_above_their_app` took 12 s at the median, and once ran out of 40 s in the warm-up.
+
+**Answers.** PostgreSQL gave 64 answers again in each run, one for each panel and stage: from the 1% sample in each commit's first run, and from the 0.1% sample in the others. None of the 320 was wrong.
+Another 8 to 12 in each run have an estimate of distinct values, which no exact query gives.
+
+### On twenty small shards
+
+```sh
+bench/twenty-shards.py small --corpus bench/mobile-network --stages warm,steady,paused,verify --seconds 60 --checked-rate 1%
+```
+
+Two million rows were in 20 shards on 8 servers. No panel was missed, of 3,000 in each stage.
+
+| | steady: age p50; p99 | dashboard p99 | paused: age p50; p99 | dashboard p99 | refused at 1%, of 1,000: steady; paused |
+| --- | --- | --- | --- | --- | --- |
+| target | | | p99 of 500 | 1,000 | 50 |
+| before, 1 | 73; 181 | 668 | 69; 344 | 827 | 82; 91 |
+| after, 1 | 72; 200 | 586 | 74; 244 | 639 | 86; 90 |
+| before, 2 | 76; 182 | 504 | 70; 274 | **1,024** | 85; 83 |
+| after, 2 | 77; 162 | 481 | 70; 253 | 823 | 68; 86 |
+| before, 3 | 72; 142 | 494 | 68; 212 | 799 | 74; 75 |
+
+Under pauses, "after" met the targets for time in both runs, and missed that for refusals. The slowest panel was again mostly `sessions_above_their_app`, with up to 1.2 s after and 1.9 s before.
+PostgreSQL confirmed all 478 answers that it could check, and 88 distinct counts agreed with first scans at their watermarks.
