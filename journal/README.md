@@ -66,6 +66,7 @@ specification that it was built to. None of them is in this repository.
 - [One path for a write, built on the atomic commit](one-path-for-a-write.md)
 - [Reading a transaction's own writes](reading-own-writes.md)
 - [Checking atomic commits from outside](checking-commits.md)
+- [Checking the promises of 0.6 from outside](checking-the-promises-of-0.6.md)
 - [What atomic commits cost](cost-of-atomic-commits.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
