@@ -38,6 +38,7 @@ async function use(page, address) {
   await page.getByLabel("Also read the whole source").check();
   await run('SELECT label, count(*), minitable_low(count(*)), minitable_high(count(*)) FROM "<b>console</b>" GROUP BY 1');
   await page.locator("#answer svg").waitFor();
+  assert.deepEqual(await page.locator("#answer .bad").allTextContents(), []);
   assert.equal(await page.locator("#answer circle").count(), 12, "three labels, at the automatic rate, two others and the source");
   assert.match(await page.locator("#answer svg").textContent(), /<img src=x>1: 1000 \(1000 to 1000\)/);
 
