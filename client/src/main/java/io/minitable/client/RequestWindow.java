@@ -39,7 +39,7 @@ final class RequestWindow {
     /** Past this, the tablet has enough to do, and one large request serves it better than several small ones. */
     private static final int ENOUGH_BYTES = 64 * 1024;
 
-    /** Behind a request that has waited this long, writes gather for one more. A saturated server pays mostly by the request. */
+    /** Behind two requests, of which one has waited this long, writes gather for one more. A saturated server pays mostly by the request. */
     private static final long GATHERING_NANOS = Duration.ofMillis(400).toNanos();
 
     private static final int LEAST_ALLOWANCE_BYTES = 4 * 1024;
@@ -206,10 +206,15 @@ final class RequestWindow {
     }
 
     boolean hasRoom() {
-        Request unfinished = firstUnfinished();
-        return requests.size() < MAX_REQUESTS
-                && bytes < Math.min(ENOUGH_BYTES, allowanceBytes)
-                && (unfinished == null || time.nowNanos() - unfinished.openedNanos < GATHERING_NANOS);
+        return requests.size() < MAX_REQUESTS && bytes < Math.min(ENOUGH_BYTES, allowanceBytes) && !gathers();
+    }
+
+    /** One slow request says little of its server, and must not hold up the tablet's other keys. */
+    private boolean gathers() {
+        Request oldest = firstUnfinished();
+        return oldest != null
+                && time.nowNanos() - oldest.openedNanos >= GATHERING_NANOS
+                && requests.stream().filter(request -> !request.finished).count() > 1;
     }
 
     int allowanceBytes() {

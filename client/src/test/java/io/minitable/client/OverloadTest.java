@@ -126,7 +126,7 @@ class OverloadTest {
     }
 
     @Test
-    void writesGatherBehindARequestThatHasWaitedLong() {
+    void writesGatherBehindTwoRequestsOnceOneHasWaitedLong() {
         busyUntilNanos = world.nowNanos() + Duration.ofMillis(950).toNanos();
         world.runFor(Duration.ofMillis(10));
         received = 0;
@@ -138,7 +138,7 @@ class OverloadTest {
 
         writes.forEach(world::await);
 
-        assertThat(received).isEqualTo(2);
+        assertThat(received).isEqualTo(3);
     }
 
     @Test

@@ -64,13 +64,13 @@ enum PlantedBug {
     EVERY_LEADER_ON_ONE_BRANCH(751, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(3626, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            1654,
+            1562,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            1813, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(624, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            3624, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(2624, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
             3755,
             Runs.DISASTERS,
@@ -84,7 +84,7 @@ enum PlantedBug {
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
-            5719,
+            2627,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
@@ -105,7 +105,7 @@ enum PlantedBug {
     A_FRONTIER_PASSING_A_HELD_PART(
             3437, Runs.COMMITS, "tablet.state.Parts", "part.hasCapturedRows() && !isPast", "false"),
     A_HELD_PART_WAITING_FOR_ITS_COORDINATOR(
-            3876,
+            2624,
             Runs.COMMITS,
             "tablet.commit.CommitRecovery",
             "if (part.state() == CommitPart.State.HELD) {",
