@@ -95,6 +95,8 @@ In that run a leader handed over as soon as it had been saturated for half a sec
 
 A model that read the change found that `ClientHold` also counted the rows of commits, which it cannot hold. A long `COPY` could thus have held every point read. It now counts only what it can hold.
 
+Gathering behind any one old request was too eager. A request that was stuck held up all the other keys of its tablet, which `LostHistoryTest` caught in the whole suite. Writes now gather only behind two (b1dd9add). No saturated server has been timed with that.
+
 The 72 servers then ran 7e4ea0439, which has these mends, once and on other machines:
 
 | | the old code | the first version | 7e4ea0439 |

@@ -102,7 +102,7 @@ Three clusters of 72 servers took 144,000 mutations a second from 130 or 140 cli
 | first cluster, 91271f74 | 92, 277; 28, 166 | 96, 285; 26, 81 | 12,648, **30,540**; 322, 26,214 | 983 |
 | first cluster, the first version (3efabbc9) | 80, 274; 27, 121 | 241, **2,703**; 33, 5,898 | 4,129, 12,321; 89, 31,851 | 91 |
 | second cluster, 7e4ea043 | 125, 367; 48, 746 | 235, 983; 61, 1,163 | 1,188, 6,160; 133, 20,972 | none |
-| third cluster, the final code (0243ac90) | 225, 959; 48, 1,163 | 295, 1,663; 70, 2,007 | 1,106, 5,866; 185, **23,855** | none |
+| third cluster, 0243ac90 | 225, 959; 48, 1,163 | 295, 1,663; 70, 2,007 | 1,106, 5,866; 185, **23,855** | none |
 | third cluster, 91271f74 | 174, 2,523; 43, 893 | 241, 1,950; 54, 1,278 | 1,262, 7,733; 179, 5,407 | none |
 
 - **The old code failed as on 1,008 servers in one run of two, and the mended code in none of two.** That is thin evidence by itself. The runs on one machine show the cause and its end more surely.

@@ -1,6 +1,6 @@
 # Status
 
-Each target, its latest figure, and the commit that it was measured on. † marks a figure from before 0.5.0, which has not been measured again.
+Each target, its latest figure, and the commit that it was measured on. Most of the source's figures are from before [the limits on overload](overloaded-servers.md), whose cost without faults is not known. † marks a figure from before 0.5.0, which has not been measured again.
 
 ## Dashboards
 
@@ -13,8 +13,10 @@ PostgreSQL confirmed 125 answers of the 0.01% sample. The larger samples were no
 | a sample server dies, and a rate is added | none; 250 ms; 1 s | none; 561 ms; 1.5 s | only the misses |
 | 3,000 analysts | the same | none; 967 ms; **30 s.** Calmer machines gave 586 ms; 6.1 s on c3f01f4a | only the misses |
 | the first minute: misses; dashboard p99 | none; 1 s | none; 13 s, from 22 | only the misses |
-| 20 small shards whose servers pause: age p99 | 500 ms | [309 to 618 ms](rounds-and-wake-ups.md), with no miss (de2cf541's changes to rounds, without offers) | not in every run |
-| two real shards, unseen panels | none; 100; 250 ms | [none; 173; 502 ms](unseen-panels.md), with 0.8% refused and 64 answers confirmed (d74b7a4f). Not run since | only the misses |
+| 20 small shards whose servers pause, unseen panels | none; 500 ms; 1 s | [none; 244 to 253; 639 to 823 ms](unseen-panels.md#a-mobile-network) (33bde9ad, two runs) | yes |
+| two real shards, unseen panels, with half the rows and cores | none; 100; 250 ms | [none; 285 to 330; 803 to 1,565 ms](unseen-panels.md#a-mobile-network), with 9% refused for 5%, and 21 to 28 s in the first minute (33bde9ad, two checked runs) | only the misses |
+| 32 of those panels on a lighter load: age p99; dashboard p99 | | [98 to 111; 162 to 221 ms](three-releases.md) (559c96fa). **0.5.0 gave 100 to 109; 161 to 186, with less CPU.** The first release missed a fifth | no gain since 0.5.0 |
+| a shard's work for a repeat | about 1 ms | [7.5 to 12 ms](cost-of-a-repeat.md), from 13 to 21, in one process (df543eef). No cluster has shown that gain | no |
 | the slowest kind: new; repeated | 1 s; 100 ms | [Six more kinds are mended](rolling-distinct-counts.md). A new top list of 800,000 groups takes 2 to 3 s on crowded cores | no |
 | a new count of 100 million values | 1 s | 3.5 to 3.9 s (4d8a2dd0) | no |
 | CPU for a new panel, against the better peer | half | 0.94 times, with 12 of 34 panels over 1.5, on crowded cores | no |
@@ -24,9 +26,10 @@ PostgreSQL confirmed 125 answers of the 0.01% sample. The larger samples were no
 
 | what | target | latest | met |
 | --- | --- | --- | --- |
-| 1,008 servers: misses; age p50; p99 | none; 100; 250 ms | [**28% missed, and the watermark stood still for 36 s.**](source-on-machines.md) At best 557; 2,671 ms (8a7d86e7). The history could not be checked | no |
+| 1,008 servers: misses; age p50; p99 | none; 100; 250 ms | [**28% missed, and the watermark stood still for 36 s.**](source-on-machines.md) At best 557; 2,671 ms (8a7d86e7). Not run since [the mend](overloaded-servers.md), as 72 servers did not predict the target | no |
 | their writes: p50; p99 | 20; 100 ms | 84; 672 ms at best. 0.4.0 had 1.3; 8.7 s | no |
-| 72 servers on machines: age; writes | the same | 85; 177 ms. 26; 260 ms (a017dcf4 with the mend of late leaders), checked | the ages |
+| 72 servers on calm machines: age; writes | the same | 85; 177 ms. 26; 260 ms (a017dcf4 with the mend of late leaders), checked | the ages |
+| 72 servers with two starved machines: misses; age p99; with a zone away too | none; 500 ms | [none; 1.0 to 1.7 s; 6 s](source-on-machines.md#the-fourth-answer-no-panel-is-missed-and-no-target-is-predicted) (7e4ea043, 0243ac90), checked. The code before the mend missed 10% in one run of two | only the misses |
 | worst age while one server dies; pauses | 250 ms | [233 to 303; 264 to 372](elections-that-do-not-pay.md), where 0.5.0 gave 213 to 782; 186 to 294 (6e571664) | no |
 | while one is starved; stutters; syncs slowly; loses packets | 250 ms | 186 to 286; 134 to 233; 154 to 217; 204 to 329 | the middle two |
 | while all are starved | no election | 729 to 753 ms, with 21, 0 and 4 elections | no |
@@ -45,7 +48,7 @@ PostgreSQL confirmed 125 answers of the 0.01% sample. The larger samples were no
 | shown figures that miss their limit; intervals that hold | 2.5%; 93% | under 0.5%; 96.5% | yes |
 | a repeated sum under `auto`, against a fixed rate | 2 times | [2.3](one-path-for-a-panel.md), on crowded cores (2f3403df) | no |
 | Superset's nine estimates draw: without a filter; with one of 0.5% | 9; 9 | 9; 6 | no |
-| dashboards under `best` | those above | Not timed on two real shards. Lists, extremes and biased picks alone are 9 to 17% of the panels. On a million rows, the dashboard p99 was 1.5 to 2.9 s | no |
+| dashboards under `best` | those above | [No miss, a dashboard p99 of 5 s against 1 s at a fixed rate, and 54% refused](tails-before-the-first-panel.md), on 4 million rows with merging tablets. One unchecked run | no |
 
 ## Commits
 
@@ -62,47 +65,47 @@ PostgreSQL confirmed 125 answers of the 0.01% sample. The larger samples were no
 
 ## Open
 
-The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md) list the open bugs. Three reviews list the promises and tests that are weaker: [than 0.5.0's](promises-and-tests-since-0.5.md), [through the speed work](promises-and-tests-beside-the-speed-work.md), and [since then](promises-and-tests-beside-offers-and-histories.md).
+The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md) list the open bugs. [A review](promises-and-tests-of-0.6.md) lists all that is weaker than in 0.5.0. **Eleven of its rows have no reason that shows why they must be.**
 
-**Losses and wrong answers.**
+**Losses and wrong answers.** None is known that has a fix left to try.
 
-- **Forcing a tablet of a history can leave part of a time, which is still scaled.** No fix has been tried, and it has no test.
-- Before `finish_upgrade`, a reload can give its rows a `_commit_ts` below watermarks that lacked them, as in 0.5. [Two attempts failed](locks-on-disk.md).
-- Memory that goes bad after it was [digested](digests.md) can stay in a kept result with no limit of time.
-- Limits of the design, each with its argument: [biased picks among near ties](near-ties.md), [restored former servers](bugs/former-servers-serve-an-idle-client.md), [clocks that all stand still](bugs/clocks-that-all-stand-still.md), and a [commit's lost home](lost-homes.md) that no node notices.
-
-**A broken promise, found by reading:** a Java client of 0.5 is refused by an altered table with an unsampled column, since it hashes the new flag into the columns' mark. `describeTable` could clear the flag for it.
+- While a controller of 0.5 leads during an upgrade, a reload can give its rows a `_commit_ts` below watermarks that lacked them. [That release's commands cannot prevent it](locks-on-disk.md). No test shows it.
+- Limits of the design, each with its argument: [biased picks among near ties](near-ties.md), [restored former servers](bugs/former-servers-serve-an-idle-client.md), [clocks that all stand still](bugs/clocks-that-all-stand-still.md), a [commit's lost home](lost-homes.md) that no node notices,
+  and [faulty memory](lifetimes.md), which a replica's derived columns and time indexes keep with no limit.
 
 **Next, for the main job.**
 
-1. An overloaded team of tablet servers goes on taking writes while its ticks wait, and so stops the watermark. [The journal](source-on-machines.md#the-third-answer-8a7d86e7-one-bad-machine-stops-the-watermark) has three things to try.
-2. A shard's work for a repeated panel has doubled, to 13 ms. Digests are the suspect. [The rest](where-the-time-goes.md#what-stands-in-the-way) follows.
-3. Under `best`, 20 million rows on overloaded cores had 88% of their panels refused, mostly for a scan of outliers that had not ended after four minutes. It is not traced.
-4. An unsampled dimension is read again for each new filter, which takes 150 to 600 ms.
+1. The first minute after a start takes 13 to 28 s for a dashboard, mostly in distinct counts by group. Under `best` it takes 40 s.
+2. Rows against their group's mean, and a join by `LIKE`, are slow at every repeat. Distinct counts by group make the rest of the unseen panels' p99.
+3. Shards take 13 to 20% more CPU than 0.5.0's. A repeat still passes over all blocks. [The rest](where-the-time-goes.md#what-stands-in-the-way) follows.
+4. A starved follower that becomes needed stops the watermark until it has caught up, with no bound. Writers then wait 24 s at p99.
+5. An unsampled dimension is read again for each new filter, which takes 150 to 600 ms.
 
 **Worse than before, or not traced.**
 
 - A paused tablet server costs about 80 ms more than on 0.5.0, and the slowest write at a zone's loss takes 1.1 to 1.3 s, for 0.6 to 1.1.
-- In the benchmark of catching up, the median write takes 12.5 ms, where it took 4.5 before sockets were read in turns. Only a caller's first 32 peers give it prompt point reads.
-- The exchange's new limit of 8 million values has not been compared with another. No real cluster has used the relays of tails.
-- `IdleResultsTest` ran out of its 3 s once, at a load average of over 100. `PromisesTest` failed once when four nodes got a `SIGTERM` that the test does not send.
+- Saturated servers take fewer writes than they did, and point reads wait with them. Bulk loads on crowded cores have not been timed since.
+- Writes through SQL had a p99 of 1 to 10 s in the two minutes after a start, on 0.5.0 too.
+- Until `finish_upgrade`, a reload holds its table's watermark.
+- A repeated trend of a history takes 23 to 32 ms, where it took 8 to 11 before each answer was checked against its times' counts.
+- In the benchmark of catching up, the median write takes 12.5 ms, where it took 4.5 before sockets were read in turns.
+- The exchange's limit of 8 million values has not been compared with another. No real cluster has used the relays of tails, or run long enough to renew a kept result.
 
-**Features.** No independent user has tried histories, unsampled columns or the applications' statements.
+**Features.** [An independent user](old-scripts-and-first-users-of-0.6.md#the-first-use) (a model) has tried all three, and lists four small faults.
 
 - [Histories](table-history.md): copying a time raised the live age p99 from 24 ms to 44 to 62, and the lower default pace since then has not been timed. Figures over several times have no bounds, and a join of two times runs on the gateway.
 - [Unsampled columns](unsampled-columns.md): exact counts of 60 kB rows take 11 times as long as those of narrow ones.
-- [Applications](ordinary-applications.md): a block cannot use a table that it has altered, or add a key to one with rows. No fault test covers either statement. Four pgbench clients at scale 1 fail 65% of their transactions with `40001`.
+- [Applications](ordinary-applications.md): a block cannot use a table that it has altered, or add a key to one with rows. They have met no fault while they ran. Four pgbench clients at scale 1 fail 65% of their transactions with `40001`.
 - The Java engine on tablets is not begun.
 
 **Commits.**
 
 - Exact reads wait for a large commit's drain, and time out behind one of many millions of rows. More than 64 MB of sampled changes for one sample server hold the watermark, for a time that was not measured.
-- A constant's write only polls for a locked key, and took up to 14 s beside rivals.
+- A lone write only polls for a locked key, and can starve. [A remedy](checking-commits.md#the-finds) is untried.
 - `merge_tablet` waits for as long as large loads follow each other. A query string still commits early at DDL and at `UPDATE … RETURNING`.
 - Not traced: one `40001` of a `REPEATABLE READ` block without a fault, nine `26000`s of psycopg's batches after timeouts, and NULL bounds beside small commits during a warm-up.
-- No independent tester has tried commits with old or empty disks, forces, or outages longer than the deadline on real processes. The simulator has. Nobody else has checked 4c3a15ef, a24bfe0a, 52330c41 or b20dd958.
 
-**Known issues without a `@KnownBug` test:** a forced history, an overloaded team, a client of 0.5 beside an unsampled column, most needless refusals under `auto`, a swept `DELETE` that stops halfway, a schedule's forgotten backups, the waits for the controllers other than a fence's, a starved client of 0.5, and `salvage`'s repeated rows.
+**Known issues without a `@KnownBug` test:** a reload beside a controller of 0.5, a starved follower that is needed, most needless refusals under `auto`, the waits for the controllers other than a fence's, and a starved lone write.
 
 **Limits in the manual that stand in for a fix:** fences without controllers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, and a death and a restart without controllers.
 
@@ -111,13 +114,20 @@ Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 c
 
 **Checks.**
 
-- `.ci/run` on a clean clone of cc83de27 passed every other module and 101 of 143 acceptance classes, with no failure. It was stopped after 44 minutes, so **it is over its 40,** and may take 55. On 87a25d4f, 139 classes passed. `TableHistoryTest`, `SmallHeapTest`, `FearedFailuresTest` and `StorageFaultsTest` finished in neither run. Later commits change only Markdown.
-- About 970 simulator seeds ran on various commits since d74b7a4f, and none on the last, where 10,000 are wanted. One failed, and [is mended](bugs/commit-answered-by-a-floor.md).
-- No independent tester has tried offers, digests, late leaders, turns, the exchange or `best` under faults. [One](checking-commits.md) (a model) tried commits, on a24bfe0a.
-- The roll from 0.5.0, back and forward again kept all of 7,634 writes on cc83de27. The scripts of earlier releases' bugs have not been run again. Many new tests were not seen to fail, and most gains were not timed apart.
-- The latest review found the simulator's check of rows without their unsampled value wider than needed, and no test of seven new gates while they are closed.
-- No review covers the tests that changed between dc995c93 and 255f98a1, or 83eaad52, df8bdf3f and 86f92c95.
-- The source has 279,000 lines, from 245,000 at 0.5.0.
+- **`.ci/run` has not passed on the last code.** On a clean clone of e8e63cd5 it took 44 minutes, for a limit of 40, and [five tests failed](time-of-the-tests.md#the-second-run-and-why-the-parts-now-go-in-pairs). One was a fault of the client, which b1dd9add mends.
+  Four are put down to a load average of about 200, without a trace. Fewer tests now run at once, and that arrangement has not run whole.
+- On b1dd9add these passed: the lints and the build of a clean clone, the client's tests, all of the simulator's, the five that had failed, and eight of the nine classes of `load`. The ninth, `TableHistoryTest`, was stopped by the clock, and had passed on e8e63cd5.
+- The roll from 0.5.0, back and forward again kept all of 6,626 writes on that code.
+- 400 new simulator seeds passed on it, and 654 on earlier commits since 91271f74, where 10,000 are wanted.
+- [An independent tester](checking-the-promises-of-0.6.md) (a model) found one wrong answer, which is mended: a query string that a rival's `ALTER TABLE` split. Its second pass, on 559c96fa, had 55 faults and no find, but few of them for watermarks and histories.
+  Nobody else has checked the same mend for `COPY` (7e4ea043) on real processes, or b1dd9add.
+- [184 of 209 scripts of earlier bugs](old-scripts-and-first-users-of-0.6.md) ran, most of them before the last changes, and showed no regression. 25 did not run. Five did not pass:
+  `cancelled-write-lands-after-the-next-statement` has lost its trigger, `known-a1-b2-old-replicas-answer-after-a-force` has its force refused, `large-delete-deletes-twice-after-a-kill` ran out of time,
+  and the set-ups of `safe-to-stop-counts-a-full-disk` and `safe-to-stop-forgets-that-it-relays` failed on starved cores.
+- The demo, the README's SQL and the release archive worked from a fresh clone of 559c96fa.
+- `IdleResultsTest` can run out of its 3 s under load. `PromisesTest` failed once on a `SIGTERM` that it does not send, and no cause was found.
+- The tester saw small commits wait 30 to 100 s behind large ones when CPU was short, and ordinary elections log that a table "may lack" rows. Neither is traced.
+- The source has 281,000 lines, from 245,000 at 0.5.0.
 
 **Smaller leads, from before 0.5.0.** They have not been checked against the new read path.
 

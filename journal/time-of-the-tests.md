@@ -34,7 +34,7 @@ The AOT cache was not tried. The workers take about 11 of a start's 60 seconds, 
 ## What was chosen
 
 - The installers run beside the build, which is the longer of the two. So they stay in series, and need not share the locks of apt and micromamba.
-- The tests run in four parts, side by side: `units`, `lab`, `load` and `acceptance`. Each is a Maven of its own, since one reactor makes a module wait for the tests of all
+- The tests run in four parts, two at a time: `units`, `lab`, `load` and `acceptance`. Each is a Maven of its own, since one reactor makes a module wait for the tests of all
   that it depends on. They call `jar:jar surefire:test` and no phase, so they rewrite nothing that another reads.
 - `load` is the classes marked `@UnderLoad`: the main job, the promises, and the crowds and floods. Their nodes keep the product's options. They are long, and most come late in the alphabet.
   Surefire has no order by a list, so a part of their own is also how they start first.
@@ -60,6 +60,22 @@ With the workers that makes about 50,000, which is 32 minutes with 30 real cores
 - The threads for sockets and ticks of controllers and tablet servers took a third of the CPU of `acceptance`. Ticks cost by the second, so more clusters at once waste more.
 
 If more is needed, the serial collector and the archive are next, and then the workers' C2.
+
+## The second run, and why the parts now go in pairs
+
+A clean clone of e8e63cd5 took **44 minutes,** of which the build had 6.5. All four parts ran at once, with thirteen clusters, beside 4 to 10 cores of other work. The load average was 170 to 280.
+No test was skipped. Five failed, and the last three classes of `lab` were stopped, to run again on the mend of the first.
+
+| test | cause |
+| --- | --- |
+| `LostHistoryTest.aClientKeepsApart…` | A real fault: [one stuck request held up its tablet's other keys](overloaded-servers.md#what-it-got-wrong). |
+| `OverloadTest.aBuildThatOutlasts…` | Its first and smallest query took 18 s. |
+| `ExpiryTest.aLargeDelete…` | A `DELETE` timed out across a restart of all tablet servers. |
+| `CrowdsTest.threeHundredAnalysts…` | One of 300 cursors got `53000`. |
+| `ConsoleTest.aBrowser…` | One of its four queries showed no result. The test did not print why, and now does. |
+
+The last four look like the load, though none was traced, and none had failed with five clusters at a time. So the real processes now wait for `units` and `lab`, and eight clusters run at once. No test's limit changed.
+**That arrangement has not run whole.** It does the same work with less overlap, so it is unlikely to fit in 40 minutes.
 
 ## Two flaky tests
 
