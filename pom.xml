@@ -5,7 +5,7 @@
 
   <groupId>io.minitable</groupId>
   <artifactId>minitable</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A sharded table store that keeps small, always-current samples beside each big table</description>
 

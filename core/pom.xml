@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.minitable</groupId>
     <artifactId>minitable</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>minitable-core</artifactId>
