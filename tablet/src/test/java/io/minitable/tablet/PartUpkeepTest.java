@@ -177,6 +177,17 @@ class PartUpkeepTest {
     }
 
     @Test
+    void aFullDiskStillLocksAKeyThatIsOnlyChecked() {
+        members.forEach(server -> server.memory().setFreeBytes(1 << 20));
+        cluster.world.runFor(Duration.ofSeconds(2));
+        Mutation check = mutation(Mutation.Kind.CHECK, 0, value());
+
+        assertThat(cluster.stage(commit.stage(check)).getCommitTimestampsList()).containsExactly(1L);
+        assertThat(cluster.stage(cluster.commit(0).stage(delete(0))).getLockedKeysList())
+                .hasSize(1);
+    }
+
+    @Test
     void aLargePartStopsGrowingWhenItsDrainWouldNotFit() {
         members.forEach(server -> server.memory().setFreeBytes(513L << 20));
         cluster.world.runFor(Duration.ofSeconds(2));

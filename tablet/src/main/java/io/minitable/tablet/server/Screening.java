@@ -48,7 +48,8 @@ final class Screening {
     }
 
     static WriteRequest forFullDisk(WriteRequest request) {
-        return each(request, mutation -> Mutations.removes(mutation) ? mutation : refused(mutation, Refusal.DISK_FULL));
+        return each(
+                request, mutation -> Mutations.storesValue(mutation) ? refused(mutation, Refusal.DISK_FULL) : mutation);
     }
 
     /** Refuses what is meant for a dropped column. It would be acknowledged and never be read, even if a new column has that name. */

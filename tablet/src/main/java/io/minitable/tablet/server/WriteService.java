@@ -243,7 +243,7 @@ public final class WriteService {
     }
 
     private void requireRoom(WriteRequest request, long bytes) {
-        if (diskFull.getAsBoolean() && request.getMutationsList().stream().noneMatch(Mutations::removes)) {
+        if (diskFull.getAsBoolean() && request.getMutationsList().stream().allMatch(Mutations::storesValue)) {
             throw counted(SqlState.DISK_FULL.error(
                     "the disk of tablet server " + environment.self().getName() + " is full",
                     "Nothing was written. Free some space, delete rows, drop a table or add a tablet server."));

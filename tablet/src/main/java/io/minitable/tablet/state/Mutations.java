@@ -17,6 +17,11 @@ public final class Mutations {
         return mutation.getKind() == Mutation.Kind.DELETE || mutation.getKind() == Mutation.Kind.ERASE;
     }
 
+    /** Whether it may leave a row that it has written. The others remove one, or only test and lock it. */
+    public static boolean storesValue(Mutation mutation) {
+        return !removes(mutation) && mutation.getKind() != Mutation.Kind.CHECK;
+    }
+
     static boolean restores(Mutation mutation) {
         return mutation.getKind() == Mutation.Kind.RESTORE;
     }
