@@ -297,13 +297,15 @@ public final class CommitAttempt {
             return CompletableFuture.completedFuture(
                     OptionalLong.of(coordinator.writer().latestTimestamp()));
         }
-        return holdAndDecide(coordinator.hold(home, leadMicros(0)), new Decision.AtKey(home));
+        return parts().awaitRoomToHold(0)
+                .thenCompose(_ -> holdAndDecide(coordinator.hold(home, leadMicros(0)), new Decision.AtKey(home)));
     }
 
     private CompletableFuture<OptionalLong> decideAt(CommitHome home) {
         StagedParts open = parts();
         return open.whileOpen(
                         home.beforeHold(open.id).thenRun(() -> {}).whenCompleteAsync((_, _) -> {}, coordinator.loop()))
+                .thenCompose(_ -> open.awaitRoomToHold(0))
                 .thenCompose(_ -> holdAndDecide(
                         coordinator.hold(null, leadMicros(OUTSIDE_HOME_DOUBLINGS)), new Decision.Outside(home)))
                 .whenComplete((_, trouble) -> {

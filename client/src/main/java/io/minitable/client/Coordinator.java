@@ -13,10 +13,26 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What all of a client's commits share. On the loop only. */
-record Coordinator(Environment environment, Servers servers, Writer writer, Lead lead) {
+/**
+ * What all of a client's commits share. On the loop only.
+ *
+ * @param holds has the attempts that are between their holds and their decision. Parts that are only staged do not count.
+ * @param lists has a program's commits from their first request to their answer. A gateway has no more commits than sessions.
+ */
+record Coordinator(
+        Environment environment, Servers servers, Writer writer, Lead lead, CommitWindow holds, CommitWindow lists) {
     /** It only bounds how long a home keeps the record of an abort, since parts stop waiting much sooner. */
     private static final long DEADLINE_MICROS = 30_000_000;
+
+    Coordinator(Environment environment, Servers servers, Writer writer, Lead lead) {
+        this(
+                environment,
+                servers,
+                writer,
+                lead,
+                new CommitWindow(environment.loop(), () -> 0),
+                new CommitWindow(environment.loop(), lead::usualMicros));
+    }
 
     Loop loop() {
         return environment.loop();

@@ -37,7 +37,7 @@ final class Lead {
     }
 
     /** A part waits for two thirds of the lead. */
-    private long usualMicros() {
+    long usualMicros() {
         return Math.max(MIN_MICROS, (meanMicros + 4 * deviationMicros) * 3 / 2);
     }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /**
- * A program's commit of a list of writes, which fails if any condition does. It has a place in the line of each key until it ends, so it
+ * A program's commit of a list of writes, which fails if any condition does. It has a place in the line of each key until it is settled, so it
  * keeps its order among the client's other writes and commits, and those never fight over a lock.
  */
 final class ListCommit {
@@ -69,16 +69,13 @@ final class ListCommit {
         // The caller gets a future of its own, which it cannot complete early for the others.
         CompletableFuture<Long> result = new CompletableFuture<>();
         coordinator.loop().execute(() -> {
-            List<KeyLines.Place> places = writes.stream()
-                    .map(each ->
-                            each.table().session().queues().lineUp(each.write().key()))
-                    .toList();
-            turnOf(places)
+            var turn = new CommitTurn(coordinator, writes);
+            turn.begin()
                     .thenCompose(_ -> permission)
                     .thenComposeAsync(_ -> tryOnce(), coordinator.loop())
                     .whenCompleteAsync(
                             (timestamp, failure) -> {
-                                places.forEach(KeyLines.Place::leave);
+                                turn.end(failure, attempt::settled);
                                 Futures.settle(
                                         result,
                                         timestamp,
@@ -99,18 +96,6 @@ final class ListCommit {
             timer.cancel();
             onFinished.run();
         });
-    }
-
-    private static CompletableFuture<Void> turnOf(List<KeyLines.Place> places) {
-        List<CompletableFuture<Void>> turns = new ArrayList<>();
-        for (KeyLines.Place place : places) {
-            if (!place.isFirst()) {
-                CompletableFuture<Void> turn = new CompletableFuture<>();
-                place.atTurn(() -> Futures.complete(turn));
-                turns.add(turn);
-            }
-        }
-        return CompletableFuture.allOf(turns.toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<Long> tryOnce() {

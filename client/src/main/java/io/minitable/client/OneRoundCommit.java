@@ -23,7 +23,14 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
     /** Gives the commit's timestamp, or none if nothing was written and the writes should go in steps. */
     CompletableFuture<OptionalLong> start() {
         return parts.whileOpen(BatchShape.of(writes, coordinator))
-                .thenCompose(shape -> shape.fitsOneRound() ? send(shape) : noCommit());
+                .thenCompose(shape -> shape.fitsOneRound() ? sendInTurn(shape) : noCommit());
+    }
+
+    /** A whole commit holds nothing. */
+    private CompletableFuture<OptionalLong> sendInTurn(BatchShape shape) {
+        return shape.parts() == 1
+                ? send(shape)
+                : parts.awaitRoomToHold(shape.parts()).thenCompose(_ -> send(shape));
     }
 
     private CompletableFuture<OptionalLong> send(BatchShape shape) {

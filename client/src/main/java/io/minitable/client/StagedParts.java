@@ -54,6 +54,9 @@ final class StagedParts {
     /** By server, the lead that its latest renewal has shown to be needed. */
     private final Map<String, Long> neededLeadMicros = new HashMap<>();
 
+    /** Completes once the outcome stands, and fails once it is given up. */
+    private final CompletableFuture<Void> decided = new CompletableFuture<>();
+
     private long renewalCount;
     private Tally tally = Tally.NONE;
     private long writesGiven;
@@ -198,6 +201,12 @@ final class StagedParts {
         return tally;
     }
 
+    /** Completes once the client has room for these parts and so many more to be held. They keep it until their outcome stands. */
+    CompletableFuture<Void> awaitRoomToHold(int moreParts) {
+        return whileOpen(
+                coordinator.holds().enter(parts.size() + moreParts, hasLocks(), decided, coordinator.timeout()));
+    }
+
     /** Holds every part, and adds the answers to the others. */
     CompletableFuture<Void> hold(Hold hold, Holds holds) {
         CommitStep step = newStep().setHold(hold).build();
@@ -257,11 +266,13 @@ final class StagedParts {
         stopRenewing();
         var _ = tell(ABORTED, (_, _) -> false);
         List.copyOf(waiting).forEach(result -> result.completeExceptionally(reason));
+        decided.completeExceptionally(reason);
     }
 
     /** From now on only the home can abort it. */
     void entrustTo(Decision asked) {
         decision = asked;
+        asked.settled.whenComplete((_, silence) -> Futures.settle(decided, null, silence));
         stopRenewing();
     }
 

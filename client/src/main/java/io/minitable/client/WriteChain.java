@@ -92,14 +92,17 @@ final class WriteChain {
             return;
         }
         awaitsTurn = true;
-        places.get(taken).atTurn(() -> {
-            awaitsTurn = false;
-            if (results.get(taken).isCancelled()) {
-                finish(null, new CancellationException());
-            } else {
-                queues.enqueue(take());
-            }
-        });
+        places.get(taken)
+                .atTurn(
+                        () -> {
+                            awaitsTurn = false;
+                            if (results.get(taken).isCancelled()) {
+                                finish(null, new CancellationException());
+                            } else {
+                                queues.enqueue(take());
+                            }
+                        },
+                        failure -> finish(null, failure));
     }
 
     /**

@@ -29,7 +29,7 @@ final class WriteQueues {
     private final Routes routes;
     private final Writer writer;
     private final SendTurns turns;
-    private final KeyLines lines = new KeyLines();
+    private final KeyLines lines;
     private final ParkedWrites parked;
     private final RangeIndex<RangeQueue> queues;
 
@@ -38,6 +38,7 @@ final class WriteQueues {
         this.routes = routes;
         this.writer = writer;
         this.turns = turns;
+        this.lines = new KeyLines(servers.loop(), writer.timeout());
         this.parked = new ParkedWrites(servers.loop(), writer.timeout(), this::enqueue);
         this.queues = new RangeIndex<>(new RangeQueue(KeyRange.ALL));
     }
@@ -48,16 +49,19 @@ final class WriteQueues {
             return;
         }
         write.place = lines.join(write.write.key());
-        write.place.atTurn(() -> {
-            write.deadlineNanos = servers.loop().nanoTime() + writer.timeout().toNanos();
-            enqueue(write);
-        });
+        write.place.atTurn(
+                () -> {
+                    write.deadlineNanos =
+                            servers.loop().nanoTime() + writer.timeout().toNanos();
+                    enqueue(write);
+                },
+                write.result::completeExceptionally);
     }
 
     void add(WriteChain chain) {
         // A session gives its next write only once its list has ended or is cancelled, and has no order with other
         // sessions.
-        chain.start(writer.servesSessions() ? new KeyLines() : lines);
+        chain.start(writer.servesSessions() ? new KeyLines(servers.loop(), writer.timeout()) : lines);
     }
 
     /** Takes a write whose turn in the line of its key has come. */
@@ -83,7 +87,7 @@ final class WriteQueues {
 
     /** Takes a place for a commit, behind which later writes to the key wait. */
     KeyLines.Place lineUp(Key key) {
-        return lines.join(key);
+        return lines.joinForCommit(key);
     }
 
     /** False if no unfinished write to the key has been queued. */

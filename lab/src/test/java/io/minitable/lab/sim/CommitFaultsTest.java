@@ -3,6 +3,7 @@ package io.minitable.lab.sim;
 import static io.minitable.lab.sim.CommitScene.PLAIN;
 import static io.minitable.lab.sim.CommitScene.SAMPLED;
 import static io.minitable.lab.sim.CommitScene.SPREAD;
+import static io.minitable.lab.sim.CommitScene.put;
 import static io.minitable.lab.sim.CommitScene.puts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -263,6 +264,43 @@ class CommitFaultsTest {
         scene.network.release();
         scene.runMillis(100);
         assertThat(scene.values(PLAIN, 1, otherKey)).containsOnly(hasDecided ? 1L : 0L);
+    }
+
+    @Test
+    void aLateCopyOfACommitInDoubtDoesNotOverwriteItsClientsNextWrite() {
+        Program hasty = scene.start("hasty", Duration.ofSeconds(2));
+        scene.network.hold(packet -> packet.from().equals(hasty.name));
+        scene.assertFails(hasty.commit(PLAIN, 1, 1), SqlState.OUTCOME_UNKNOWN);
+        scene.network.hold(packet -> hasty.stages(packet, 1) || hasty.sent(packet, StepCase.DECIDE));
+        CompletableFuture<?> next = hasty.plain.put(List.of(1L, 2L));
+        scene.runMillis(1_200);
+
+        scene.network.release(packet -> hasty.stages(packet, 1));
+        scene.runMillis(100);
+        scene.network.release();
+
+        world.await(next);
+        assertThat(scene.values(PLAIN, 1)).containsOnly(2L);
+    }
+
+    @Test
+    void whateverIsInLineBehindCommitsFailsAfterOneTimeout() {
+        Program hasty = scene.start("hasty", Duration.ofSeconds(2));
+        scene.network.hold(packet -> packet.from().equals(hasty.name));
+        CompletableFuture<Long> first = hasty.commit(PLAIN, 1, 1);
+        List<CompletableFuture<?>> behind = List.of(
+                hasty.commit(PLAIN, 2, 1),
+                hasty.commit(PLAIN, 3, SPREAD),
+                hasty.plain.put(List.of(1L, 4L)),
+                hasty.plain.writeInOrder(List.of(put(hasty.plain, 1, 5))).getFirst());
+
+        scene.runMillis(2_100);
+
+        assertThat(behind).allMatch(CompletableFuture::isDone);
+        behind.forEach(each -> scene.assertFails(each, SqlState.OVERLOADED));
+        scene.assertFails(first, SqlState.OUTCOME_UNKNOWN);
+        scene.network.loseHeld();
+        world.await(hasty.commit(PLAIN, 6, SPREAD));
     }
 
     @Test

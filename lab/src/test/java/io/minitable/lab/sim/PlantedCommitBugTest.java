@@ -43,6 +43,9 @@ class PlantedCommitBugTest {
         NOT_SETTLING_A_WHOLE_COMMIT_IN_DOUBT(
                 new Patch("client.OneRoundCommit", "&& !delivery.isInDoubt()", ""),
                 Scenario.of(FAULTS, "aSilentHomeGives40003AndThenAllOrNone", 2L, true)),
+        LEAVING_THE_LINE_WHILE_IN_DOUBT(
+                new Patch("client.CommitTurn", "failure != null && ", "false && "),
+                Scenario.of(FAULTS, "aLateCopyOfACommitInDoubtDoesNotOverwriteItsClientsNextWrite")),
         A_PART_THAT_NEVER_ASKS_ITS_HOME(
                 new Patch(
                         "tablet.commit.CommitRecovery", "if (part.state() == CommitPart.State.HELD) {", "if (false) {"),
