@@ -64,14 +64,13 @@ final class ListCommit {
         return "row (" + write.write().key() + ") of table \"" + write.table().name() + "\"";
     }
 
-    /** Gives the commit's timestamp. Nothing is sent before the permission comes. Any thread may call. */
-    CompletableFuture<Long> start(CompletableFuture<Void> permission, Runnable onFinished) {
+    /** Gives the commit's timestamp. Any thread may call. */
+    CompletableFuture<Long> start(Runnable onFinished) {
         // The caller gets a future of its own, which it cannot complete early for the others.
         CompletableFuture<Long> result = new CompletableFuture<>();
         coordinator.loop().execute(() -> {
             var turn = new CommitTurn(coordinator, writes);
             turn.begin()
-                    .thenCompose(_ -> permission)
                     .thenComposeAsync(_ -> tryOnce(), coordinator.loop())
                     .whenCompleteAsync(
                             (timestamp, failure) -> {

@@ -1,7 +1,6 @@
 package io.minitable.client;
 
 import io.minitable.core.ClusterVersion;
-import io.minitable.core.Gate;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
@@ -65,7 +64,7 @@ public final class MinitableClient implements AutoCloseable {
         this.turns = new SendTurns(environment, servers.congestion);
         this.admission = new Admission(options.maxPendingBytes());
         this.coordinator = new Coordinator(environment, servers, writer, new Lead());
-        this.routeFollower = new RouteFollower(environment.loop(), controllers, writer, sessions);
+        this.routeFollower = new RouteFollower(environment.loop(), controllers, sessions);
         if (name.isPresent()) {
             routeFollower.begin();
         }
@@ -108,10 +107,8 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     private CompletableFuture<DescribeTableResponse> describe(String name) {
-        DescribeTableRequest request = DescribeTableRequest.newBuilder()
-                .setName(name)
-                .setAttends(attendance.isPresent())
-                .build();
+        DescribeTableRequest request =
+                DescribeTableRequest.newBuilder().setName(name).build();
         return controllers.call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout());
     }
 
@@ -123,9 +120,7 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     private void hear(AttendResponse news) {
-        if (news.getClusterVersion() != 0) {
-            writer.hear(ClusterVersion.stored(news.getClusterVersion()));
-        }
+        writer.hear(ClusterVersion.stored(news.getClusterVersion()));
         sessions.values().forEach(session -> session.abandon(news.getAbandonedTabletIdsList()));
         servers.shun(news::getShunnedTabletIdsList);
     }
@@ -165,35 +160,12 @@ public final class MinitableClient implements AutoCloseable {
         return admission.whileOpen(() -> {
             Runnable release =
                     admission.admitAll(writes.stream().map(TableWrite::write).toList(), () -> {});
-            return commit.start(awaitCommits(writes), release);
+            return commit.start(release);
         });
     }
 
-    /** The upgrade may have been finished since this client last heard the cluster's version. */
-    private CompletableFuture<Void> awaitCommits(List<TableWrite> writes) {
-        if (hasAtomicCommits() || writes.isEmpty()) {
-            return Futures.done();
-        }
-        return describe(writes.getFirst().table().name()).thenAccept(response -> {
-            writer.hear(ClusterVersion.stored(response.getClusterVersion()));
-            requireAtomicCommits();
-        });
-    }
-
-    /** For a gateway. Whether the cluster's version has them. */
-    public boolean hasAtomicCommits() {
-        return Gate.ATOMIC_COMMITS.isOpenAt(writer.clusterVersion());
-    }
-
-    private void requireAtomicCommits() {
-        if (!hasAtomicCommits()) {
-            throw writer.clusterVersion().refusalOf("an atomic commit", Gate.ATOMIC_COMMITS.since());
-        }
-    }
-
-    /** For a gateway. Begins a commit of any size, or throws 0A000. It costs nothing until it is given writes. */
+    /** For a gateway. Begins a commit of any size. It costs nothing until it is given writes. */
     public CommitAttempt beginCommit() {
-        requireAtomicCommits();
         return new CommitAttempt(coordinator, new CommitHistory());
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.client;
 
-import io.minitable.core.Gate;
 import io.minitable.protocol.RouteNews;
 import io.minitable.protocol.RouteNewsPosition;
 import io.minitable.rpc.Futures;
@@ -25,15 +24,13 @@ final class RouteFollower {
 
     private final Loop loop;
     private final ControllerChannel controllers;
-    private final Writer writer;
     private final Map<Long, TableSession> sessionsByTableId;
     private RouteNewsPosition heard = RouteNewsPosition.getDefaultInstance();
     private volatile boolean isEnded;
 
-    RouteFollower(Loop loop, ControllerChannel controllers, Writer writer, Map<Long, TableSession> sessionsByTableId) {
+    RouteFollower(Loop loop, ControllerChannel controllers, Map<Long, TableSession> sessionsByTableId) {
         this.loop = loop;
         this.controllers = controllers;
-        this.writer = writer;
         this.sessionsByTableId = sessionsByTableId;
     }
 
@@ -54,7 +51,7 @@ final class RouteFollower {
     }
 
     private CompletableFuture<Void> ask() {
-        return sessionsByTableId.isEmpty() || !Gate.ROUTE_NEWS.isOpenAt(writer.clusterVersion())
+        return sessionsByTableId.isEmpty()
                 ? Futures.done()
                 : controllers.call(RoutingMethods.NEWS, heard, TIMEOUT).thenCompose(this::take);
     }

@@ -2,7 +2,6 @@ package io.minitable.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -200,7 +199,7 @@ final class WriteDelivery {
                 .setFollowsCatalog(writer.servesSessions())
                 .setDeadline(deadlineMicros)
                 .setAwaited(part.writes.getFirst().isAwaited)
-                .setParksLockedKeys(Gate.ATOMIC_COMMITS.isOpenAt(writer.clusterVersion()))
+                .setParksLockedKeys(true)
                 .setOrder(request.order);
         window.givenUp().addTo(attempt);
         for (PendingWrite write : part.writes.subList(0, Math.min(writesAnAttempt, part.writes.size()))) {

@@ -2,6 +2,7 @@ package io.minitable.client;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.minitable.core.Build;
 import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
@@ -19,7 +20,7 @@ final class Writer {
     private final ThreadLocal<Caller> threads = ThreadLocal.withInitial(Caller::new);
 
     private volatile boolean servesSessions;
-    private volatile ClusterVersion clusterVersion = ClusterVersion.FIRST;
+    private volatile ClusterVersion clusterVersion = Build.CURRENT.oldest();
     private long lastSequence;
     private long lastWriteNumber;
     private long seenTimestamp;

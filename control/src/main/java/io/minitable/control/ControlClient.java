@@ -298,7 +298,7 @@ public final class ControlClient {
         return change(CatalogChange.newBuilder().setCreateView(request));
     }
 
-    /** Does nothing if the view has been replaced or dropped. It needs {@code Gate.MIGRATED_VIEWS}. */
+    /** Does nothing if the view has been replaced or dropped. */
     public CompletableFuture<String> addSources(ViewDescriptor view, List<ViewDescriptor.Source> sources) {
         return change(CatalogChange.newBuilder()
                 .setCreateView(

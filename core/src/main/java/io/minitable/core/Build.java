@@ -14,7 +14,7 @@ import java.util.Objects;
  */
 public record Build(String version, ClusterVersion oldest) {
     /** This program. */
-    public static final Build CURRENT = new Build(readVersion(), new ClusterVersion(5));
+    public static final Build CURRENT = new Build(readVersion(), new ClusterVersion(6));
 
     /** The cluster version under which this program may use all that it has. */
     public static final ClusterVersion NEWEST = CURRENT.newest();

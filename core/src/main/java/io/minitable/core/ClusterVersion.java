@@ -4,8 +4,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The release whose commands, functions and formats a cluster may use. A node of 0.6 sends and stores only what 0.5 knows until an
- * operator raises the cluster's version, so until then it can work beside nodes of 0.5, and go back to that release.
+ * The release whose commands, functions and formats a cluster may use. A node of 0.7 sends and stores only what 0.6 knows until an
+ * operator raises the cluster's version, so until then it can work beside nodes of 0.6, and go back to that release.
  *
  * @param number 4 for 0.4, and 1,002 for 1.2
  */

@@ -87,7 +87,7 @@ public final class GatewayRole implements Role {
                 new TemporaryTables(environment, cluster),
                 new KeyChecks(environment, cluster),
                 new SlowStatements(environment, open, gateways),
-                new PanelStatistics(environment, cluster, open, gateways),
+                new PanelStatistics(environment, open, gateways),
                 meters,
                 security.adminPassword() != null);
         sessions = new SessionRegistry(services, new Login(services, security), settings);

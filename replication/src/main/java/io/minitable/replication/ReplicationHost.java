@@ -109,8 +109,7 @@ public interface ReplicationHost<R> {
     void watchForStalls();
 
     /**
-     * After {@link #watchForStalls}, has them also replace a leader whose node is heard, but far later than the others. The beats then
-     * have fields that release 0.5 refuses.
+     * After {@link #watchForStalls}, has them also replace a leader whose node is heard, but far later than the others.
      *
      * @param overdueNanos by how much the state machines' own work is overdue just now. It is asked for each beat, so it must be quick.
      */

@@ -32,16 +32,6 @@ public final class ColumnMarks {
                 .build();
     }
 
-    /**
-     * The table as a Java client is told of it. The last release's client hashes every field of a column that it does not know, so it must
-     * get none that {@link #asMade} leaves out. No client needs to know which columns are unsampled.
-     */
-    public static TableDescriptor forClients(TableDescriptor table) {
-        TableDescriptor.Builder told = table.toBuilder();
-        told.getSchemaBuilder().getColumnsBuilderList().forEach(ColumnDescriptor.Builder::clearUnsampled);
-        return told.build();
-    }
-
     public boolean areFewerThan(ColumnsMark mark) {
         return mark.getCount() > hashes.length;
     }
@@ -53,7 +43,7 @@ public final class ColumnMarks {
                 : mark.getCount() > 0 && hashes[mark.getCount() - 1] != mark.getHash();
     }
 
-    /** What stays of a column when it is renamed, dropped, left out of samples or given another default. */
+    /** What stays of a column when it is renamed, dropped, left out of samples or given another default. The last release's client hashes every field that it does not know, so it must be told of none that this leaves out. */
     public static ColumnDescriptor asMade(ColumnDescriptor column) {
         return column.toBuilder()
                 .setName(firstName(column))

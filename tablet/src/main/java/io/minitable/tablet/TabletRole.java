@@ -98,7 +98,7 @@ public final class TabletRole implements Role {
         clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster, keeper, settings);
-        loads = new Loads(environment, cluster, replicas, keeper.store(), settings.mergeBytes());
+        loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         ticker = new Ticker(environment.loop(), cluster, replicas, host, settings);
         host.watchForStalls();

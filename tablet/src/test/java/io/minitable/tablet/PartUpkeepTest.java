@@ -10,7 +10,6 @@ import static io.minitable.tablet.Requests.value;
 import static io.minitable.tablet.VirtualServers.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
@@ -256,23 +255,6 @@ class PartUpkeepTest {
         assertThat(held.getStagedKeys()).isEqualTo(320_000);
         roomy.world.runFor(Duration.ofSeconds(20));
         assertThat(roomy.led(0).settled()).as("its rows count as sampled").isLessThan(held.getHeldAt());
-    }
-
-    @Test
-    void stagesAndStepsAreRefusedUntilTheUpgradeIsFinished() {
-        cluster.setClusterVersion(Gate.ATOMIC_COMMITS.since().number() - 1);
-
-        assertFails(() -> cluster.stage(commit.stage(put(0, "a"))), SqlState.OVERLOADED);
-        assertFails(() -> cluster.stage(commit.whole(put(0, "a"))), SqlState.OVERLOADED);
-        for (CommitStep step :
-                List.of(commit.hold(), commit.decide(0), commit.tell(CommitRequests.ABORTED), commit.allTold())) {
-            assertFails(() -> cluster.step(0, step), SqlState.OVERLOADED);
-        }
-        assertThat(cluster.write(List.of(put(0, "b")))).hasSize(1);
-
-        cluster.setClusterVersion(Gate.ATOMIC_COMMITS.since().number());
-        assertThat(cluster.step(0, commit.decide(stageAndHold(1))).getOutcome().getKind())
-                .isEqualTo(CommitOutcome.Kind.COMMITTED);
     }
 
     @Test

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
@@ -31,17 +30,6 @@ class StoredFormatsTest {
     private static final String URL = "jdbc:postgresql://127.0.0.1:9873/minitable";
     private static final String TOTALS =
             "SELECT count(*), sum(price), count(DISTINCT site), max(seen)::date, count(*) FILTER (WHERE note = 'none') FROM kept";
-
-    /** Nodes of 0.5 could not carry these out, or read what they store. */
-    private static final List<String> NEW_STATEMENTS = List.of(
-            "CREATE TABLE wide (id int PRIMARY KEY, body text) WITH (unsampled = 'body')",
-            "ALTER TABLE notes SET (unsampled = 'body')",
-            "ALTER TABLE keyless ADD PRIMARY KEY (id)",
-            "BEGIN; ALTER TABLE notes RENAME COLUMN body TO words; COMMIT",
-            "BEGIN; ALTER TABLE notes ADD COLUMN size int; INSERT INTO keyless VALUES (1); COMMIT",
-            "UPDATE notes SET id = 2",
-            "CREATE TEMPORARY VIEW few AS SELECT id FROM notes",
-            "CALL minitable.keep_history('notes', '50%', '1 day', '2 days', wait => false)");
 
     @TempDir
     Path folder;
@@ -92,46 +80,6 @@ class StoredFormatsTest {
     }
 
     @Test
-    void untilTheUpgradeIsFinishedWritesGoRowByRowAndOnlyPlainBlocksAreTaken() throws Exception {
-        try (Program _ = startOn("release-5", "data")) {
-            eventually(StoredFormatsTest::assertAllIsThere);
-            try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
-                String move = "BEGIN; INSERT INTO moved SELECT * FROM queued; DELETE FROM queued; COMMIT";
-                String rows = "SELECT (SELECT sum(id) FROM queued), (SELECT sum(id) FROM moved)";
-                Sql.execute(admin, "CREATE TABLE queued (id int PRIMARY KEY); CREATE TABLE moved (id int PRIMARY KEY)");
-                assertFails(admin, "40003", "INSERT INTO queued VALUES (1), (2); SELECT 1 / 0");
-                assertFails(admin, "0A000", "BEGIN; INSERT INTO queued VALUES (3)");
-
-                Sql.execute(admin, "SET minitable.transactions = buffered");
-                Sql.execute(admin, "CALL minitable.create_sample('queued', '100%', wait => true)");
-                Sql.execute(admin, "BEGIN; TRUNCATE queued; INSERT INTO queued VALUES (10), (20); COMMIT");
-                Sql.execute(admin, "BEGIN; INSERT INTO queued VALUES (30), (40); COMMIT");
-                assertFails(admin, "0A000", move);
-                assertFails(admin, "0A000", "BEGIN; DELETE FROM queued WHERE id = 10; COMMIT");
-                assertThat(TestCluster.query(admin, rows)).containsExactly(Arrays.asList("100", null));
-
-                Sql.execute(admin, "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE TABLE keyless (id int)");
-                Sql.execute(admin, "INSERT INTO notes VALUES (1, 'a')");
-                for (String statements : NEW_STATEMENTS) {
-                    assertFails(admin, "0A000", statements);
-                }
-
-                assertOnlyTheLastStepIsLeft();
-                Sql.execute(admin, "RESET minitable.transactions");
-                Sql.execute(admin, NEW_STATEMENTS.toArray(String[]::new));
-                Sql.execute(admin, move);
-                assertThat(TestCluster.query(admin, rows)).containsExactly(Arrays.asList(null, "100"));
-            }
-        }
-    }
-
-    private static void assertFails(Connection connection, String sqlState, String statements) throws SQLException {
-        assertThatThrownBy(() -> Sql.execute(connection, statements), "%s", statements)
-                .hasFieldOrPropertyWithValue("SQLState", sqlState);
-        Sql.execute(connection, "ROLLBACK");
-    }
-
-    @Test
     void theRegclassLiteralsOfTheFourthReleaseKeepToTheirRelations() throws Exception {
         try (Program _ = startOn("release-4-opened-by-5", "data")) {
             eventually(() -> DriverManager.getConnection(URL, "minitable", "").close());
@@ -151,7 +99,7 @@ class StoredFormatsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-3", "release-4"})
+    @ValueSource(strings = {"release-3", "release-4", "release-5"})
     void aNodeStaysOutOfARunningClusterThatIsTooOld(String release) throws Exception {
         unpack(release);
         Program.start(folder, Map.of(), "cp", "-r", "data", "before").awaitExit(0);
@@ -169,7 +117,7 @@ class StoredFormatsTest {
                 caller.getOutputStream().write(helloOf("0.4.0"));
 
                 assertThat(node.awaitExit(1))
-                        .contains("runs Minitable 0.4.0", "finish_upgrade('0.5')", "stop every node");
+                        .contains("runs Minitable 0.4.0", "finish_upgrade('0.6')", "stop every node");
             }
         }
         Program.start(folder, Map.of(), "diff", "-r", "data", "before").awaitExit(0);
@@ -194,14 +142,7 @@ class StoredFormatsTest {
             String version = "SELECT cluster_version FROM minitable.nodes";
             assertThat(TestCluster.query(admin, version))
                     .containsExactly(List.of(Build.CURRENT.oldest().toString()));
-            Sql.execute(admin, "CREATE ROLE charts");
-            List<String> unknownToOldGateways = List.of(
-                    "ALTER ROLE charts SET minitable.sample = 'best'",
-                    "CREATE VIEW precise AS SELECT minitable_rate(), minitable_error(1)");
-            unknownToOldGateways.forEach(sql ->
-                    assertThatThrownBy(() -> Sql.execute(admin, sql)).hasMessageContaining("needs cluster version"));
             Sql.execute(admin, "CALL minitable.finish_upgrade('" + Build.NEWEST + "')");
-            Sql.execute(admin, unknownToOldGateways.toArray(String[]::new));
             assertThat(TestCluster.query(admin, version)).containsExactly(List.of(Build.NEWEST.toString()));
         }
     }

@@ -4,7 +4,6 @@ import io.minitable.core.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -93,15 +92,7 @@ public final class ImportCommand implements Callable<Integer> {
             if (replace) {
                 statement.execute("SET minitable.duplicate_keys = 'replace'");
             }
-            // A gateway of 0.5 has no such setting, and needs none.
-            boolean hasSetting;
-            try (ResultSet found =
-                    statement.executeQuery("SELECT 1 FROM pg_settings WHERE name = 'minitable.atomic'")) {
-                hasSetting = found.next();
-            }
-            if (hasSetting) {
-                statement.execute("SET minitable.atomic = off");
-            }
+            statement.execute("SET minitable.atomic = off");
         }
     }
 

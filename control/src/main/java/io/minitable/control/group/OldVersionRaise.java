@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a new leader does first in a cluster whose version is below {@link Build#oldest}, as when 0.6 opens the folders of 0.4. It raises
+ * What a new leader does first in a cluster whose version is below {@link Build#oldest}, as when 0.7 opens the folders of 0.5. It raises
  * the version to that one, so no leader of this release ever works under an earlier one. If a node of an older release still runs, it
  * halts instead, having proposed nothing, so that an older controller can lead.
  */

@@ -118,7 +118,7 @@ final class Rises {
         long current = Math.max(ledger.watermark(tableId), latest.getWatermark());
         context.catalog()
                 .table(tableId)
-                .filter(table -> !isHeldAt(table, current) && !WatermarkRule.awaitsReload(tableId, context.catalog()))
+                .filter(table -> !isHeldAt(table, current))
                 .flatMap(table -> next(table, current))
                 .ifPresent(rise -> {
                     uncommitted.put(tableId, rise);

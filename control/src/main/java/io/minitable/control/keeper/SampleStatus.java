@@ -49,11 +49,7 @@ final class SampleStatus {
         for (BandDescriptor band : table.getBandsList()) {
             status.putProgress(band.getId(), band.getReady() ? 1 : Math.min(progress(band), ALMOST_DONE));
         }
-        if (WatermarkRule.awaitsReload(table.getId(), context.catalog())) {
-            status.getHoldbackBuilder()
-                    .setExplanation(
-                            "the table is being reloaded, which holds its watermark until the upgrade is finished");
-        } else if (!ready.isEmpty()) {
+        if (!ready.isEmpty()) {
             status.setHoldback(holdback(Collections.min(shards, Comparator.comparingLong(this::bestFrontier))));
         }
         return status;

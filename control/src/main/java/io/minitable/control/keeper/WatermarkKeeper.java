@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
-import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockReading;
@@ -170,10 +169,8 @@ public final class WatermarkKeeper implements ControlPlugin {
                 .setOfferedIntervalMicros(Math.max(
                         LOOP_SHARES * reports.roundMicros(),
                         INTERVAL_MICROS_FOR_A_SERVER * context.countNodes(NodeRole.TABLET)));
-        if (Gate.PASSED_TIME.isOpenAt(context.catalog().clusterVersion())) {
-            ClockReading now = context.clock();
-            reply.setReached(ClusterClock.reached(now, now.getNowMicros()));
-        }
+        ClockReading now = context.clock();
+        reply.setReached(ClusterClock.reached(now, now.getNowMicros()));
         report.getReplicasList().stream()
                 .map(ReplicaReport::getTableId)
                 .distinct()

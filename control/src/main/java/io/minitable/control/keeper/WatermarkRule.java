@@ -1,6 +1,5 @@
 package io.minitable.control.keeper;
 
-import io.minitable.core.Gate;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.Micros;
@@ -59,16 +58,6 @@ final class WatermarkRule {
             }
         }
         return OptionalInt.empty();
-    }
-
-    /**
-     * Without atomic commits, a reload's rows get their timestamps in a hidden successor, which takes the table's place later. A watermark
-     * that passed them meanwhile would lack them. So it stands still from the successor's making until the swap, or until that is dropped.
-     */
-    static boolean awaitsReload(long tableId, Catalog catalog) {
-        return !Gate.ATOMIC_COMMITS.isOpenAt(catalog.clusterVersion())
-                && catalog.tables().stream()
-                        .anyMatch(other -> other.descriptor().getSucceedsId() == tableId);
     }
 
     static boolean hasWatermark(Catalog.Table table) {

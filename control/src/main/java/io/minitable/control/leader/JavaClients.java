@@ -1,7 +1,6 @@
 package io.minitable.control.leader;
 
 import io.minitable.control.state.ControlState;
-import io.minitable.core.Gate;
 import io.minitable.protocol.AttendRequest;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.ControlCommand;
@@ -61,9 +60,7 @@ final class JavaClients {
                     .getTablesList()
                     .forEach(table -> response.addAllAbandonedTabletIds(table.getAbandonedTabletIdsList()));
         }
-        if (Gate.ATOMIC_COMMITS.isOpenAt(catalog.clusterVersion())) {
-            response.setClusterVersion(catalog.clusterVersion().number());
-        }
+        response.setClusterVersion(catalog.clusterVersion().number());
         response.addAllShunnedTabletIds(shunning.tabletIds());
         return record(request).thenApply(_ -> response.build());
     }

@@ -43,7 +43,6 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
 import io.minitable.protocol.VersionState;
-import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -369,11 +368,11 @@ public final class Leader {
         return term.log()
                 .barrier()
                 .thenApply(_ -> DescribeTableResponse.newBuilder()
-                        .setTable(ColumnMarks.forClients(term.state()
+                        .setTable(term.state()
                                 .catalog()
                                 .requireTable(request.getName())
                                 .requireNoHistory()
-                                .descriptor()))
+                                .descriptor())
                         .setClusterVersion(
                                 term.state().catalog().clusterVersion().number())
                         .build());

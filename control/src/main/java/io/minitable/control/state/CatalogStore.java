@@ -3,7 +3,6 @@ package io.minitable.control.state;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
 import io.minitable.control.plugin.CatalogEditor;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Dismissal;
@@ -209,7 +208,7 @@ final class CatalogStore implements CatalogEditor {
         CatalogState.Builder next = catalog.state().toBuilder()
                 .removeTables(catalog.state().getTablesList().indexOf(table))
                 .setRemovedVersion(nextVersion());
-        if (table.getAbandonedTabletIdsCount() > 0 && Gate.ATOMIC_COMMITS.isOpenAt(catalog.clusterVersion())) {
+        if (table.getAbandonedTabletIdsCount() > 0 && !replaysOldCommand()) {
             List<Long> earlier = catalog.state().getDroppedForcedTableIdsList();
             next.clearDroppedForcedTableIds()
                     .addAllDroppedForcedTableIds(earlier.subList(

@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
 import io.minitable.core.ClusterVersion;
-import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -382,7 +381,7 @@ public final class ControlState {
                 if (command.getChangeCatalog().getChange().hasBlock()) {
                     result.setCommitTimestamp(blocks.apply(command.getChangeCatalog()));
                 } else {
-                    requireNoLateSwap(command.getChangeCatalog().getChange());
+                    requireNoSwap(command.getChangeCatalog().getChange());
                     result.setId(changes.apply(command.getChangeCatalog()));
                 }
             }
@@ -419,7 +418,7 @@ public final class ControlState {
         }
     }
 
-    /** No client was listed under an earlier version, and nodes of 0.5 still serve those. */
+    /** No client was listed under an earlier version. */
     private void raiseClusterVersion(VersionState raised) {
         boolean listedClients = catalog().clusterVersion().isAtLeast(FIRST_TO_LIST_CLIENTS);
         catalog.raiseClusterVersion(raised);
@@ -449,13 +448,10 @@ public final class ControlState {
         }
     }
 
-    /** The keeper holds a watermark for a row-by-row reload only until the upgrade is finished, so it may have passed this one's rows. */
-    private void requireNoLateSwap(CatalogChange change) {
-        if (change.getSuccessorId() != 0
-                && Gate.ATOMIC_COMMITS.isOpenAt(catalog().clusterVersion())) {
-            throw SqlState.SERIALIZATION_FAILURE.error(
-                    "the upgrade was finished while the table was being reloaded",
-                    "Nothing was changed. Run the transaction again.");
+    /** The watermark goes on while a successor fills, so only a block, which names the time of its rows, may put one in place. */
+    private static void requireNoSwap(CatalogChange change) {
+        if (change.getSuccessorId() != 0) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error("a table can be replaced only by a transaction block");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -46,10 +45,8 @@ final class Forces {
                 directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
             }
         }
-        boolean notesUnstarted = command.getOnlyIfUnstarted()
-                && Gate.UNSTARTED_TABLETS.isOpenAt(store.catalog().clusterVersion());
         rebuilt.ifPresent(table -> publish(
-                notesUnstarted
+                command.getOnlyIfUnstarted() && !store.replaysOldCommand()
                         ? table.toBuilder()
                                 .addUnstartedTabletIds(lost.getTabletId())
                                 .build()

@@ -1,9 +1,7 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Rows;
@@ -76,10 +74,7 @@ final class AddedKey {
     }
 
     void add() {
-        ClusterVersion version = context.services().cluster().version();
-        if (!Gate.ADDED_KEYS.isOpenAt(version)) {
-            throw version.refusalOf("ADD PRIMARY KEY", Gate.ADDED_KEYS.since());
-        } else if (!context.isInBlock()) {
+        if (!context.isInBlock()) {
             reload();
         } else if (!new BlockCommands(context).remake(table, keyed)) {
             throw Errors.unsupported(

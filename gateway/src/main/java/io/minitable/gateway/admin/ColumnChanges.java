@@ -35,8 +35,7 @@ final class ColumnChanges {
     Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
         Column column = new Column(
                         definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null)
-                .withCollation(
-                        Binder.collationOf(definition, context.namespace().clusterVersion()));
+                .withCollation(Binder.collationOf(definition));
         if (definition.generatedSql() != null) {
             return column.generatedAs(new Generation(
                     definition.generatedSql(),
@@ -77,8 +76,7 @@ final class ColumnChanges {
                         : drop(schema, drop);
             case Statement.AddPrimaryKey _ ->
                 throw Errors.unsupported("ADD PRIMARY KEY beside other actions", "Give it an ALTER TABLE of its own.");
-            case Statement.SetOptions set ->
-                TableOptions.set(schema, set.options(), context.namespace().clusterVersion());
+            case Statement.SetOptions set -> TableOptions.set(schema, set.options());
             case Statement.ResetOptions reset -> TableOptions.reset(schema, reset.names());
             case Statement.RenameColumn rename -> {
                 if (schema.hasColumn(rename.column()) && schema.hasColumn(rename.newName())) {

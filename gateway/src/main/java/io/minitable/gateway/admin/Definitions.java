@@ -2,9 +2,7 @@ package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
 import io.minitable.core.ArrayText;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
-import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -68,18 +66,15 @@ public final class Definitions {
             case Statement.AlterTable alter -> {
                 Runnable action = () -> context.tableInCatalog(alter.table(), alter.ifExists())
                         .ifPresent(name -> tables.alter(alter, name));
-                yield alter.alterations().stream().allMatch(Statement.AddColumn.class::isInstance)
-                        ? tables.holdable("ALTER TABLE", action)
-                        : tables.holdableOnceUpgraded("ALTER TABLE", action);
+                yield tables.holdable("ALTER TABLE", action);
             }
             case Statement.Rename rename ->
-                tables.holdableOnceUpgraded(
+                tables.holdable(
                         rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE",
                         () -> context.tableInCatalog(rename.relation(), rename.ifExists())
                                 .ifPresent(name -> tables.rename(rename, name)));
-            case Statement.CreateView create ->
-                tables.holdableOnceUpgraded("CREATE VIEW", () -> tables.createView(create));
-            case Statement.DropView drop -> tables.holdableOnceUpgraded("DROP VIEW", () -> tables.dropViews(drop));
+            case Statement.CreateView create -> tables.holdable("CREATE VIEW", () -> tables.createView(create));
+            case Statement.DropView drop -> tables.holdable("DROP VIEW", () -> tables.dropViews(drop));
             case Statement.CreateFunction create ->
                 tables.command("CREATE FUNCTION", () -> new Functions(context).create(create));
             case Statement.DropFunction drop ->
@@ -112,12 +107,6 @@ public final class Definitions {
         });
     }
 
-    private Plan holdableOnceUpgraded(String tag, Runnable action) {
-        return Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version())
-                ? holdable(tag, action)
-                : command(tag, action);
-    }
-
     private Plan holdable(String tag, Runnable action) {
         return Plan.command(tag, () -> {
             context.session().requireMayWrite(rights.used(), tag);
@@ -133,8 +122,7 @@ public final class Definitions {
         }
         TableSchema schema = TableOptions.set(
                 schemaOf(create),
-                create.options().stream().filter(option -> !isSplits(option)).toList(),
-                context.namespace().clusterVersion());
+                create.options().stream().filter(option -> !isSplits(option)).toList());
         Map<String, List<Key>> splits = new HashMap<>();
         create.options().stream()
                 .filter(Definitions::isSplits)
@@ -335,10 +323,6 @@ public final class Definitions {
     private void createView(Statement.CreateView create) {
         Name written = context.session().searchPath().toCreate(create.view());
         String name = context.tableToCreate(written);
-        ClusterVersion version = context.services().cluster().version();
-        if (TemporaryName.is(name) && !Gate.TEMPORARY_VIEWS.isOpenAt(version)) {
-            throw version.refusalOf("a temporary view", Gate.TEMPORARY_VIEWS.since());
-        }
         rights.requireMayCreate(name);
 
         ViewDescriptor.Builder view =

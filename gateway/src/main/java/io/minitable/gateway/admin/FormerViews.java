@@ -1,7 +1,6 @@
 package io.minitable.gateway.admin;
 
 import com.google.common.base.Ascii;
-import io.minitable.core.Gate;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -18,9 +17,6 @@ final class FormerViews {
     /** To be called before any of these relations gives up its name. */
     static void recordLiterals(StatementContext context, List<String> relations) {
         Catalog catalog = context.confirmedCatalog();
-        if (!Gate.MIGRATED_VIEWS.isOpenAt(catalog.clusterVersion())) {
-            return;
-        }
         for (ViewDescriptor view : catalog.views().all()) {
             if (relations.stream().anyMatch(relation -> mayName(view, relation))) {
                 List<ViewDescriptor.Source> missing = ViewBinder.unrecordedLiterals(view, context.namespace());

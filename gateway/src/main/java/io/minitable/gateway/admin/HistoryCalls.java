@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.HistoryColumns;
-import io.minitable.core.Gate;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.Result;
@@ -27,9 +26,7 @@ record HistoryCalls(StatementContext context) {
     Result keep(Catalog.Table source, Rate rate, Duration every, Duration keep, boolean waits) {
         Catalog catalog = context.newestCatalog();
         Duration shortest = context.services().histories().shortestPeriod();
-        if (!Gate.HISTORY.isOpenAt(catalog.clusterVersion())) {
-            throw catalog.clusterVersion().refusalOf("a history", Gate.HISTORY.since());
-        } else if (every.compareTo(shortest) < 0 || keep.compareTo(LONGEST) > 0) {
+        if (every.compareTo(shortest) < 0 || keep.compareTo(LONGEST) > 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
                     "every must be at least %d seconds, and keep at most 1000 years".formatted(shortest.toSeconds()));
         }

@@ -2,12 +2,9 @@ package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.RoleChanges;
-import io.minitable.core.ClusterVersion;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.ScramVerifier;
 import io.minitable.gateway.login.Users;
-import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.StatementContext;
@@ -58,15 +55,7 @@ final class Roles {
         EditRole.Builder edit = EditRole.newBuilder();
         String name = SessionSettings.spelling(set.name().toLowerCase(Locale.ROOT));
         if (set.value() != null) {
-            String value = SessionSettings.shown(name, set.value());
-            ClusterVersion version = context.services().cluster().version();
-            if (name.equals(KnownSettings.SAMPLE)
-                    && value.equals(KnownSettings.BEST)
-                    && !Gate.ROUGH_ANSWERS.isOpenAt(version)) {
-                // A gateway of 0.5 would refuse the user's logins.
-                throw version.refusalOf("a role's minitable.sample = 'best'", Gate.ROUGH_ANSWERS.since());
-            }
-            edit.putSettings(name, value);
+            edit.putSettings(name, SessionSettings.shown(name, set.value()));
         } else if (name.equals("all")) {
             edit.setResetAllSettings(true);
         } else {

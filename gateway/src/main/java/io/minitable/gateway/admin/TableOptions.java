@@ -1,8 +1,6 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.parse.Keywords;
@@ -38,7 +36,7 @@ public final class TableOptions {
     }
 
     /** Options that are not given keep their values. */
-    static TableSchema set(TableSchema schema, List<Statement.TableOption> given, ClusterVersion version) {
+    static TableSchema set(TableSchema schema, List<Statement.TableOption> given) {
         Map<String, String> options = new LinkedHashMap<>();
         for (Statement.TableOption option : given) {
             if (options.put(known(option.name()), option.value()) != null) {
@@ -48,9 +46,6 @@ public final class TableOptions {
         }
 
         String unsampled = options.get(UNSAMPLED);
-        if (unsampled != null && !Gate.UNSAMPLED_COLUMNS.isOpenAt(version)) {
-            throw version.refusalOf("the option unsampled", Gate.UNSAMPLED_COLUMNS.since());
-        }
         options.keySet().retainAll(ExpiryOptions.NAMES);
         return ExpiryOptions.set(
                 unsampled == null

@@ -95,11 +95,7 @@ record PooledSettings(
                         ? Integer.toString(each.choices().indexOf(session.get(each.name())))
                         : Character.toString(UNSET))
                 .collect(Collectors.joining());
-        if (packed.chars().allMatch(choice -> choice == UNSET)) {
-            return "";
-        }
-        // A gateway of 0.5 reads three.
-        return packed.endsWith(Character.toString(UNSET)) ? packed.substring(0, packed.length() - 1) : packed;
+        return packed.chars().allMatch(choice -> choice == UNSET) ? "" : packed;
     }
 
     private static String quietLevel(SessionSettings settings) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.cache.CacheBuilder;
-import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
@@ -17,7 +16,6 @@ import io.minitable.query.execute.QueryResult;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.ScanTooLarge;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.GatewayMethods;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -40,7 +38,6 @@ public final class PanelStatistics {
 
     private static final long HASH_PRIME = 0x100000001B3L;
 
-    private final Cluster cluster;
     private final Gateways gateways;
     private final OpenSessions sessions;
     private final Map<Key, PanelCalls> panels = CacheBuilder.newBuilder()
@@ -56,8 +53,7 @@ public final class PanelStatistics {
         }
     }
 
-    public PanelStatistics(Environment environment, Cluster cluster, OpenSessions sessions, Gateways gateways) {
-        this.cluster = cluster;
+    public PanelStatistics(Environment environment, OpenSessions sessions, Gateways gateways) {
         this.gateways = gateways;
         this.sessions = sessions;
         environment.rpc().serve(GatewayMethods.LIST_PANELS, request -> completedFuture(list(request.getUser())));
@@ -134,13 +130,11 @@ public final class PanelStatistics {
                 .build();
     }
 
-    /** The panels that the asker may see, each summed over all gateways. During an upgrade from 0.5 they are this gateway's. */
+    /** The panels that the asker may see, each summed over all gateways. */
     public List<PanelCalls> everywhere(SessionState asker, Cancellation cancellation) {
         String user = asker.privilege() == Privilege.ADMIN ? "" : asker.user();
         var request = ListSessionsRequest.newBuilder().setUser(user).build();
-        List<PanelList> lists = Gate.PANEL_LISTS.isOpenAt(cluster.version())
-                ? asker.replies(cancellation.await(gateways.askAll(GatewayMethods.LIST_PANELS, request)))
-                : List.of(list(user));
+        List<PanelList> lists = asker.replies(cancellation.await(gateways.askAll(GatewayMethods.LIST_PANELS, request)));
         Map<Key, PanelCalls> all = new LinkedHashMap<>();
         lists.forEach(
                 list -> list.getPanelsList().forEach(panel -> all.merge(Key.of(panel), panel, PanelStatistics::sum)));

@@ -113,7 +113,7 @@ final class Bank {
                     (_, failure) -> history.count("rival erasures " + (failure == null ? "done" : "failed")));
             return (truncates ? "truncate " : "drop ") + name;
         }
-        if (!connection.client.hasAtomicCommits() || catalog.table(ACCOUNTS).isEmpty()) {
+        if (catalog.table(ACCOUNTS).isEmpty()) {
             return "look for the accounts";
         }
         String hidden = new TemporaryName(1, ++reloads, RESERVES).toString();
@@ -175,7 +175,7 @@ final class Bank {
         private final List<Connection.Recorded> writes = new ArrayList<>();
 
         Transfer(Connection connection) {
-            this(connection, connection.client.hasAtomicCommits() && random.nextInt(3) == 0);
+            this(connection, random.nextInt(3) == 0);
         }
 
         Transfer(Connection connection, boolean isInSteps) {

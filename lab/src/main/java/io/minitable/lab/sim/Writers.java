@@ -109,7 +109,7 @@ final class Writers {
     /** Starts a commit to some of these tables. One in eight has dozens of rows. */
     void commit(List<Catalog.Table> tables) {
         Connection current = connection();
-        boolean isInSteps = current.client.hasAtomicCommits() && random.nextInt(3) == 0;
+        boolean isInSteps = random.nextInt(3) == 0;
         long writer = isInSteps ? history.newWriter() : current.writer;
         int size = random.nextInt(8) == 0 ? random.nextInt(2 * Workload.KEYS) + 1 : random.nextInt(2, 6);
         List<Connection.Recorded> writes = new ArrayList<>();

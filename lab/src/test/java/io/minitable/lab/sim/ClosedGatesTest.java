@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Build;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.KnownFields;
-import io.minitable.rpc.methods.KeeperMethods;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import java.time.Duration;
 import java.util.Map;
@@ -28,18 +27,6 @@ class ClosedGatesTest {
         scene.split(7);
         scene.moveOffLeader(7);
         assertThat(news).isEmpty();
-
-        scene.world.await(scene.cluster.control().finishUpgrade(Build.NEWEST));
-        runWithASlowServer();
-        assertThat(String.join("\n", news))
-                .as("what the same work sends afterwards")
-                .contains(
-                        "keeper.watch",
-                        "WatermarkReply.clock_on_arrival",
-                        "DeliveryReply.reached",
-                        "FrontierReportReply.reached",
-                        "GroupBeat.sent_micros",
-                        "TabletReport.reads_per_second");
         scene.finish();
     }
 
@@ -50,9 +37,6 @@ class ClosedGatesTest {
     }
 
     private void note(Packet packet) {
-        if (packet.method().equals(KeeperMethods.WATCH) || packet.method().equals(KeeperMethods.CONFIRM)) {
-            news.add(packet.method().name());
-        }
         try {
             KnownFields.requireAllowed(packet.message(), Build.CURRENT.oldest());
         } catch (MinitableException refusal) {

@@ -8,10 +8,8 @@ import static io.minitable.lab.sim.CommitScene.puts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.client.ClientOptions;
 import io.minitable.client.CommitAttempt;
 import io.minitable.client.CommitResult;
-import io.minitable.client.MinitableClient;
 import io.minitable.client.RestartCommitException;
 import io.minitable.client.Row;
 import io.minitable.client.StageResult;
@@ -34,7 +32,6 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
@@ -173,20 +170,6 @@ class CoordinatorTest {
 
         assertThat(scene.values(PLAIN, 1, checkedKey)).containsOnly(6L);
         scene.assertUnlocked(PLAIN, 1, checkedKey);
-    }
-
-    /** It needs that to park its writes. An empty catalog stands for having opened its tables before the upgrade. */
-    @Test
-    void aRunningProgramHearsThatTheClusterHasCommits() {
-        MinitableClient client =
-                MinitableClient.named("old", app.process, SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS);
-        world.await(client.tableAsync(PLAIN));
-        client.follow(Catalog.EMPTY);
-        assertThat(client.hasAtomicCommits()).isFalse();
-
-        scene.runMillis(3_000);
-
-        assertThat(client.hasAtomicCommits()).isTrue();
     }
 
     @Test

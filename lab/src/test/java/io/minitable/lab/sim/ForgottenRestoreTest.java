@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.NodeRole;
@@ -53,13 +54,17 @@ class ForgottenRestoreTest {
 
     @Test
     void thoseThatGoBackToTheMiddleOfAReloadRecallThatItsTableIsInService() {
-        SampleScene scene = SampleScene.beforeUpgrade(1, Map.of(), "100%");
+        SampleScene scene = new SampleScene(1, Map.of(), "100%");
         String successor = new TemporaryName(1, 1, SampleScene.TABLE).toString();
         ControlClient reload = scene.cluster.control().meaning(scene.table());
         scene.world.await(reload.createLike(SampleScene.TABLE, successor));
         long successorId = scene.cluster.catalog().requireTable(successor).id();
         Runnable goBack = copyTheControllers(scene);
-        scene.world.await(reload.succeededBy(successorId).truncateTable(SampleScene.TABLE));
+        BlockChange.Builder swap = BlockChange.newBuilder()
+                .addMeantTables(ControlClient.meant(scene.table()))
+                .addErasedIds(scene.table().id());
+        swap.addStepsBuilder().setTruncateTable(SampleScene.TABLE).setSuccessorId(successorId);
+        scene.world.await(scene.cluster.control().changeBlock(swap.build()));
         TableDescriptor reloaded = scene.table().descriptor();
 
         goBack.run();

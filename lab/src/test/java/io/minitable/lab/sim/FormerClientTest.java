@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A Java client of 0.5 may stay after the upgrade is finished. */
+/** A Java client of the last release may stay after the upgrade is finished. */
 class FormerClientTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final long KEY = 1;
@@ -67,6 +67,7 @@ class FormerClientTest {
                     .clearDefaultSql()
                     .clearDropped()
                     .clearNotNull()
+                    .clearUnsampled()
                     .build()
                     .toByteArray());
         }

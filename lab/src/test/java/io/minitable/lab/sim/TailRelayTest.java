@@ -97,8 +97,9 @@ class TailRelayTest {
         private final TailCaller caller;
         private final Map<String, TailsReply> known = new HashMap<>();
 
-        Gateway(int number, boolean mayRelay) {
-            caller = new RelayedTailCaller(world.start("g" + number, Settings.defaults()), () -> mayRelay);
+        Gateway(int number, boolean relays) {
+            VirtualProcess process = world.start("g" + number, Settings.defaults());
+            caller = relays ? new RelayedTailCaller(process) : TailCaller.direct(process.rpc());
         }
 
         TailsReply known(String server) {

@@ -2,8 +2,6 @@ package io.minitable.query.exchange;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.core.ClusterVersion;
-import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.planner.Gathering;
@@ -46,10 +44,8 @@ public final class Exchange {
     }
 
     /** The rows of the read, as {@link Rounds#fetch} gives them. Those of a large read are {@link LargeGroups}. */
-    public Feed fetch(Read.Partial read, long sampleRows, Rounds rounds, ClusterVersion version) {
-        if (sampleRows < leastValues / QueryMethods.VALUES_FOR_A_GROUP
-                || !Gate.EXCHANGE.isOpenAt(version)
-                || !canPartition(read)) {
+    public Feed fetch(Read.Partial read, long sampleRows, Rounds rounds) {
+        if (sampleRows < leastValues / QueryMethods.VALUES_FOR_A_GROUP || !canPartition(read)) {
             return rounds.fetch(read, sampleRows);
         }
         if (!layouts.knows(read)) {

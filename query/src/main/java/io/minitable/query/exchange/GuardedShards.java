@@ -47,11 +47,6 @@ record GuardedShards(Shards shards, Fragment whole, long maxValues) implements S
     }
 
     @Override
-    public boolean giveDifferences() {
-        return shards.giveDifferences();
-    }
-
-    @Override
     public void check() {
         shards.check();
     }

@@ -187,7 +187,6 @@ final class PlanRunner {
                 view.reading()
                         .approximateRows(
                                 read.table().id(), new Sample(read.table().by(), requireNonNull(read.rate()))),
-                new Rounds(twoRoundRows, standing, samples.shards(view, cancellation)),
-                view.reading().catalog().clusterVersion());
+                new Rounds(twoRoundRows, standing, samples.shards(view, cancellation)));
     }
 }

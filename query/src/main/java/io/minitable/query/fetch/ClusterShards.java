@@ -1,7 +1,6 @@
 package io.minitable.query.fetch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.minitable.core.Gate;
 import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
@@ -32,11 +31,6 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
     @Override
     public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides) {
         return view.work().await(() -> fetcher.ask(read, shards, earlierSides, view, cancellation));
-    }
-
-    @Override
-    public boolean giveDifferences() {
-        return Gate.DIFFERENCES.isOpenAt(view.reading().catalog().clusterVersion());
     }
 
     @Override

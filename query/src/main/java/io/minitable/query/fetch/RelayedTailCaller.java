@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -33,12 +32,9 @@ public final class RelayedTailCaller implements TailCaller {
     private static final Duration HEDGE_AFTER = Duration.ofMillis(100);
 
     private final Environment environment;
-    private final BooleanSupplier mayRelay;
 
-    /** {@code mayRelay} says whether all servers know how to. */
-    public RelayedTailCaller(Environment environment, BooleanSupplier mayRelay) {
+    public RelayedTailCaller(Environment environment) {
         this.environment = environment;
-        this.mayRelay = mayRelay;
     }
 
     @Override
@@ -50,7 +46,7 @@ public final class RelayedTailCaller implements TailCaller {
     public Map<String, CompletableFuture<TailsReply>> callAll(Map<String, TailsRequest> requests, long wantedThrough) {
         // A power of two changes seldom as servers come and go.
         int groupCount = Integer.highestOneBit(requests.size()) / LEAST_GROUP_SERVERS;
-        if (groupCount < 2 || !mayRelay.getAsBoolean()) {
+        if (groupCount < 2) {
             return TailCaller.super.callAll(requests, wantedThrough);
         }
         Map<String, CompletableFuture<TailsReply>> replies = new LinkedHashMap<>();

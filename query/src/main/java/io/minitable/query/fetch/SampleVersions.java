@@ -38,14 +38,12 @@ public final class SampleVersions {
     public static Object of(Table.Stored table, Shards shards) {
         var read =
                 new Read.Partial("version", table, Rate.WHOLE, List.of(KeyRange.ALL), COMMITS, Read.Enough.ALL, null);
-        Subscription wanted = shards.giveDifferences()
-                ? Subscription.newBuilder()
-                        .setMaxGroups(1)
-                        .setIsSigned(true)
-                        .setWantsDigests(true)
-                        .setBaseline(Baseline.newBuilder().setWatermark(shards.watermark()))
-                        .build()
-                : Subscription.getDefaultInstance();
+        Subscription wanted = Subscription.newBuilder()
+                .setMaxGroups(1)
+                .setIsSigned(true)
+                .setWantsDigests(true)
+                .setBaseline(Baseline.newBuilder().setWatermark(shards.watermark()))
+                .build();
         List<Object> version = new ArrayList<>();
         try (Feed feed = shards.askAll(read, wanted)) {
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {

@@ -23,11 +23,6 @@ public interface Shards {
      */
     List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards, List<Broadcast> earlierSides);
 
-    /** Whether they understand a signed subscription and a baseline, which those of release 0.5 do not. */
-    default boolean giveDifferences() {
-        return true;
-    }
-
     /** Throws if the query is no longer wanted. */
     default void check() {}
 

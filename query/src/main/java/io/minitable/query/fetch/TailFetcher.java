@@ -3,7 +3,6 @@ package io.minitable.query.fetch;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.minitable.client.MinitableClient;
-import io.minitable.core.Gate;
 import io.minitable.core.ValueRange;
 import io.minitable.estimate.ColumnLimits;
 import io.minitable.estimate.ColumnTail;
@@ -122,15 +121,10 @@ public final class TailFetcher {
         return columns.computeIfAbsent(
                 new Key(table.id(), table.schema().columns().size(), column.position(), wantsRows),
                 _ -> new TailRounds(
-                        new RelayedTailCaller(environment, this::areAllServersNew),
+                        new RelayedTailCaller(environment),
                         SourceReader.open(client, table)::tablets,
-                        this::areAllServersNew,
                         column,
                         wantsRows));
-    }
-
-    private boolean areAllServersNew() {
-        return Gate.COPIED_TAILS.isOpenAt(cluster.version());
     }
 
     /** What one query has been told. */

@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,7 +54,6 @@ final class TailRounds {
 
     private final TailCaller caller;
     private final Function<KeyRange, CompletableFuture<List<TabletRoute>>> locator;
-    private final BooleanSupplier mayNameRows;
     private final long tableId;
     private final TableSchema schema;
     private final int position;
@@ -111,16 +109,13 @@ final class TailRounds {
         }
     }
 
-    /** {@code mayNameRows} says whether all servers know how to leave out the rows that a gateway has. */
     TailRounds(
             TailCaller caller,
             Function<KeyRange, CompletableFuture<List<TabletRoute>>> locator,
-            BooleanSupplier mayNameRows,
             StoredColumn column,
             boolean wantsRows) {
         this.caller = caller;
         this.locator = locator;
-        this.mayNameRows = mayNameRows;
         this.tableId = column.table().id();
         this.schema = column.table().schema();
         this.position = column.position();
@@ -231,11 +226,10 @@ final class TailRounds {
                 .setColumn(position)
                 .setMaxBytes(wantsRows ? share : 0)
                 .setWantedSince(wantedSince);
-        boolean namesRows = mayNameRows.getAsBoolean();
         Map<String, TailsRequest> requests = Maps.toMap(
                 servers,
                 server -> request.setKnownVersion(last.replyOf(server).getVersion())
-                        .setKnownThrough(namesRows ? last.replyOf(server).getThrough() : 0)
+                        .setKnownThrough(last.replyOf(server).getThrough())
                         .build());
         Map<String, CompletableFuture<TailsReply>> replies = caller.callAll(requests, wantedThrough);
         return Futures.all(requests.entrySet().stream()

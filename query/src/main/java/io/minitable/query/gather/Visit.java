@@ -182,7 +182,7 @@ final class Visit implements AutoCloseable {
         isUpkeep = true;
         Copy copy = result.copy;
         List<KeyRange> parts = shards.partsOf(read);
-        if (copy == null || !shards.giveDifferences() || !canUpdate(copy, parts)) {
+        if (copy == null || !canUpdate(copy, parts)) {
             return;
         }
         Fragment fragment = requireNonNull(copy.latest).fragment();
@@ -252,9 +252,8 @@ final class Visit implements AutoCloseable {
 
     /** The kept groups if they can be updated, and otherwise empty ones. */
     private Copy copyFor(Fragment fragment, List<KeyRange> parts, @Nullable Supplier<SummaryColumns> summaries) {
-        boolean isSigned = shards.giveDifferences()
-                && !result.hasCancellingSums
-                && fragment.aggregates().stream().allMatch(PartialAggregate::isAdditive);
+        boolean isSigned =
+                !result.hasCancellingSums && fragment.aggregates().stream().allMatch(PartialAggregate::isAdditive);
         Copy copy = result.copy;
         if (copy != null && copy.groups.isSigned() == isSigned && canUpdate(copy, parts)) {
             return copy;
@@ -287,9 +286,9 @@ final class Visit implements AutoCloseable {
         var subscription = Subscription.newBuilder()
                 .setMaxGroups(maxGroups)
                 .setIsSigned(copy.groups.isSigned())
-                .setWantsDigests(shards.giveDifferences());
+                .setWantsDigests(true);
         Fetch known = copy.latest;
-        if (known == null || !shards.giveDifferences()) {
+        if (known == null) {
             replies.ask(numbers, _ -> subscription.build(), List.of());
             return;
         }

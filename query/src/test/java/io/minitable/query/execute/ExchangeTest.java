@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.minitable.core.ClusterVersion;
-import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.estimate.Unsettled;
@@ -56,7 +54,6 @@ class ExchangeTest {
 
     private final MemoryAccount memory = new MemoryAccount(1L << 30);
     private LiveOwners owners = new LiveOwners(shards, memory, ROOMY);
-    private ClusterVersion version = Gate.EXCHANGE.since();
 
     private final class Gateway {
         private final StandingResults standing = new StandingResults(ROOMY, memory, new SimpleMeterRegistry());
@@ -67,7 +64,7 @@ class ExchangeTest {
         }
 
         Feed fetch(Read.Partial read) {
-            return exchange.fetch(tables.folded(read), Long.MAX_VALUE, new Rounds(50, standing, owners), version);
+            return exchange.fetch(tables.folded(read), Long.MAX_VALUE, new Rounds(50, standing, owners));
         }
 
         /** The scan counts values in SQL, so it shares nothing with the owners. Without a variant, the checks of bias are run too. */
@@ -397,16 +394,13 @@ class ExchangeTest {
     }
 
     @Test
-    void manyGroupsAndOlderServersLeaveTheMergeToTheGateway() {
+    void manyGroupsLeaveTheMergeToTheGateway() {
         load(20_000, new SplittableRandom(3));
         var gateway = new Gateway(5_000);
         gateway.check("SELECT ok, count(DISTINCT kind) FROM clicks GROUP BY 1");
         gateway.check(
                 "SELECT at, count(DISTINCT id * 7) FROM clicks WHERE bytes % 9 = 0 GROUP BY 1 ORDER BY 1 LIMIT 3");
-        version = new ClusterVersion(5);
-        gateway.check("SELECT count(DISTINCT id * 7) FROM clicks");
         assertThat(owners.merges).isZero();
-        version = Gate.EXCHANGE.since();
         new Gateway(5_000).check("SELECT count(DISTINCT id * 7) FROM clicks");
         assertThat(owners.merges).isPositive();
     }

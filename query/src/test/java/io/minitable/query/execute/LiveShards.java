@@ -63,7 +63,6 @@ final class LiveShards implements Shards, AutoCloseable {
 
     LiveTable table;
     long watermark;
-    boolean giveDifferences = true;
 
     /** Run between a shard's units of work, between the gateway's, and before the gateway gets its replies. Each may throw. */
     Runnable atShard = () -> {};
@@ -100,7 +99,6 @@ final class LiveShards implements Shards, AutoCloseable {
     void load(LiveTable rows) {
         table = rows;
         watermark = rows.now();
-        giveDifferences = true;
         Arrays.fill(floors, 0);
         onSecondServer.clear();
         parts.clear();
@@ -180,11 +178,6 @@ final class LiveShards implements Shards, AutoCloseable {
     }
 
     @Override
-    public boolean giveDifferences() {
-        return giveDifferences;
-    }
-
-    @Override
     public void check() {
         atGateway.run();
     }
@@ -210,7 +203,7 @@ final class LiveShards implements Shards, AutoCloseable {
                         .setRows(side.batches().get(index))
                         .build())));
         shards.forEach((shard, subscription) -> {
-            KnownFields.requireAllowed(subscription, giveDifferences ? Build.NEWEST : Build.CURRENT.oldest());
+            KnownFields.requireAllowed(subscription, Build.CURRENT.oldest());
             List<RowBatch> pages = run(read, parts.get(shard), atShard, query -> {
                 Results results = query.runWithReuse(sent, 0, withSides(subscription, sides));
                 scans.addAndGet(results.reused() ? 0 : 1);

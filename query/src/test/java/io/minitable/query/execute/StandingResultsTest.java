@@ -444,7 +444,6 @@ class StandingResultsTest {
             case 0, 8 -> shards.split(random.nextDouble());
             case 9 -> shards.mergeFirstTwo();
             case 10 -> shards.fold(random.nextInt(2));
-            case 11 -> shards.giveDifferences = !shards.giveDifferences || random.nextBoolean();
             case 1, 2 -> shards.failOver(random);
             case 3 -> shards.restart(random.nextInt(2));
             case 4 -> shards.table = new LiveTable(2_000, random); // Other rows at the same timestamps, unannounced.

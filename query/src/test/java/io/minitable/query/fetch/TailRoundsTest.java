@@ -45,7 +45,7 @@ class TailRoundsTest {
     private final Map<KeyRange, Integer> leaders = new HashMap<>(Map.of(HALVES.getFirst(), 1, HALVES.getLast(), 2));
     private final List<KeyRange> lookups = new ArrayList<>();
     private final List<String> asked = new ArrayList<>();
-    private final TailRounds rounds = new TailRounds(this::ask, this::locate, () -> true, COLUMN, true);
+    private final TailRounds rounds = new TailRounds(this::ask, this::locate, COLUMN, true);
     private final Set<String> lateOnce = new HashSet<>();
     private long wantedSince = 100;
 
@@ -125,7 +125,6 @@ class TailRoundsTest {
                     return ask(server, request);
                 },
                 this::locate,
-                () -> true,
                 COLUMN,
                 true);
         var scans = new TailFetcher.Scans(0, PATIENCE, new Cancellation());
@@ -145,7 +144,6 @@ class TailRoundsTest {
                         .setUnscannedBytes(10L << 30)
                         .build()),
                 this::locate,
-                () -> true,
                 COLUMN,
                 true);
         var scans = new TailFetcher.Scans(0, PATIENCE, new Cancellation());
@@ -178,7 +176,6 @@ class TailRoundsTest {
                     return completedFuture(reply.build());
                 },
                 this::locate,
-                () -> true,
                 COLUMN,
                 true);
         Supplier<ColumnTail> tail = () ->
@@ -222,7 +219,6 @@ class TailRoundsTest {
                                         .setThrough(through.get())
                                         .build()),
                 this::locate,
-                () -> true,
                 COLUMN,
                 true);
         var scans = new TailFetcher.Scans(

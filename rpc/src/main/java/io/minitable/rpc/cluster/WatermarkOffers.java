@@ -1,7 +1,6 @@
 package io.minitable.rpc.cluster;
 
 import io.micrometer.core.instrument.Counter;
-import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.protocol.TableWatermark;
 import io.minitable.protocol.WatermarkReply;
@@ -148,7 +147,7 @@ public final class WatermarkOffers {
     /** Empty unless each table has a recent offer, under this node's catalog. It has the keeper send more of them. */
     public Optional<Offer> latest(List<Long> tableIds) {
         Catalog catalog = cluster.catalog();
-        if (tableIds.isEmpty() || !Gate.OFFERED_WATERMARKS.isOpenAt(catalog.clusterVersion())) {
+        if (tableIds.isEmpty()) {
             return Optional.empty();
         }
         watch(tableIds);

@@ -1,7 +1,6 @@
 package io.minitable.sample.replica;
 
 import io.micrometer.core.instrument.Gauge;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandChanges;
 import io.minitable.protocol.Delivery;
@@ -88,9 +87,7 @@ final class Intake {
             reply.setOfferedIntervalMicros(appetite.intervalMicros());
         }
         replicas.changed();
-        if (Gate.PASSED_TIME.isOpenAt(cluster.version())) {
-            reply.setReached(cluster.clock().reached());
-        }
+        reply.setReached(cluster.clock().reached());
         return reply.build();
     }
 

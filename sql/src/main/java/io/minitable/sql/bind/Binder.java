@@ -1,18 +1,14 @@
 package io.minitable.sql.bind;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Collation;
 import io.minitable.core.ColumnType;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.TypeName;
 import io.minitable.sql.syntax.TypeNames;
 import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The entry to the binder. */
@@ -37,27 +33,21 @@ public final class Binder {
     public static ToSave bindToSave(Query query, Namespace namespace, Parameters parameters) {
         BindContext context = new BindContext(namespace, parameters);
         BoundQuery bound = bind(query, context);
-        boolean areKept = Gate.COLLATIONS.isOpenAt(namespace.clusterVersion());
-        List<Collation> collations = new ArrayList<>();
-        for (Variable column : bound.relation().columns()) {
-            if (!areKept && context.collations().isCollated(column)) {
-                throw namespace.clusterVersion().refusalOf("a column with a collation", Gate.COLLATIONS.since());
-            }
-            collations.add(areKept ? context.collations().of(column).ctype().collation() : Collation.DEFAULT);
-        }
-        return new ToSave(bound, collations);
+        return new ToSave(
+                bound,
+                bound.relation().columns().stream()
+                        .map(column -> context.collations().of(column).ctype().collation())
+                        .toList());
     }
 
     /** The collation that a column is defined with. */
-    public static Collation collationOf(Statement.ColumnDefinition column, ClusterVersion version) {
+    public static Collation collationOf(Statement.ColumnDefinition column) {
         if (column.collation() == null) {
             return Collation.DEFAULT;
         }
         SqlType type = sqlType(column.type());
         if (Collations.Derived.of(type).equals(Collations.Derived.NONE)) {
             throw SqlState.DATATYPE_MISMATCH.error("collations are not supported by type " + type);
-        } else if (column.collation() != Collation.DEFAULT && !Gate.COLLATIONS.isOpenAt(version)) {
-            throw version.refusalOf("a column with a collation", Gate.COLLATIONS.since());
         }
         return column.collation();
     }

@@ -1,6 +1,6 @@
 package io.minitable.sql.bind;
 
-import io.minitable.core.Gate;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.ArrayFunctions;
@@ -42,6 +42,8 @@ import java.util.stream.Stream;
 
 /** Binds calls of scalar, aggregate and window functions. */
 final class CallBinder {
+    private static final ClusterVersion CONVERT_FROM_COLLATES = new ClusterVersion(6);
+
     private static final List<String> INTERVAL_PARTS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
@@ -136,7 +138,7 @@ final class CallBinder {
         if (name.name().equals("convert_from")
                 && arguments.size() == 2
                 && arguments.getLast().type().is(PgType.UNKNOWN)
-                && context.relations().hasMeaningsOf(Gate.COLLATIONS)) {
+                && context.relations().hasMeaningsOf(CONVERT_FROM_COLLATES)) {
             // In PostgreSQL the encoding is a name. No other function takes one and gives text.
             context.collations().noteLiteralOf(SqlType.NAME);
         }

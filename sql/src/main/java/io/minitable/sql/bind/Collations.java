@@ -61,8 +61,6 @@ final class Collations {
     private Derived ofOperands = Derived.NONE;
     private Derived ofLatest = Derived.NONE;
 
-    private boolean sawWritten;
-
     /** Null outside the body of a user's function. */
     private @Nullable Derived ofParameters;
 
@@ -117,7 +115,6 @@ final class Collations {
 
     /** Says that the current expression is this {@code COLLATE}. */
     void noteWritten(Operator collate) {
-        sawWritten |= !collate.name().equals(Operator.COLLATE_DEFAULT);
         ofOperands = new Derived(
                 Strength.WRITTEN,
                 switch (collate.name()) {
@@ -142,13 +139,6 @@ final class Collations {
         return Trees.variables(column).stream()
                 .map(variable -> ofColumns.getOrDefault(variable, Derived.DEFAULT))
                 .reduce(Derived.DEFAULT, Derived::and);
-    }
-
-    /** Whether the statement has a {@code COLLATE}, and the column has other letters than its type alone gives it. */
-    boolean isCollated(Variable column) {
-        return sawWritten
-                && of(column).ctype() != Ctype.LIBC
-                && of(column).ctype() != Derived.of(column.type()).ctype();
     }
 
     /** Says that some of a column's values have this collation. */

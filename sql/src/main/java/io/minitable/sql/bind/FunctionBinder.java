@@ -53,7 +53,7 @@ public final class FunctionBinder {
         ViewDescriptor.Builder definition = ViewDescriptor.newBuilder()
                 .setName(nameOf(name, create.parameters()))
                 .setSql(create.sql())
-                .setVersion(context.relations().versionOfNewText())
+                .setVersion(context.clusterVersion().number())
                 .setCreatedMicros(Micros.of(namespace.now()));
         // As in PostgreSQL, only the literals of a quoted body are read by each caller.
         if (!create.quoted()) {

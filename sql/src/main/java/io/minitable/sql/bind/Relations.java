@@ -7,7 +7,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
-import io.minitable.core.Gate;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Sampling;
@@ -153,15 +152,9 @@ final class Relations {
     }
 
     /** A view or a function keeps the meanings that it was made with. A default only computes new rows, and has the cluster's. */
-    boolean hasMeaningsOf(Gate change) {
-        return change.isOpenAt(inside == null ? context.clusterVersion() : ClusterVersion.stored(inside.getVersion()));
-    }
-
-    /** The {@code version} of a view or a function that is made now. */
-    int versionOfNewText() {
-        return Gate.COLLATIONS.isOpenAt(context.clusterVersion())
-                ? context.clusterVersion().number()
-                : 0;
+    boolean hasMeaningsOf(ClusterVersion release) {
+        return (inside == null ? context.clusterVersion() : ClusterVersion.stored(inside.getVersion()))
+                .isAtLeast(release);
     }
 
     /** Whether this is the text of a view or a function that is being made. */

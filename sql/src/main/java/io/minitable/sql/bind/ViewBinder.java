@@ -36,7 +36,7 @@ public final class ViewBinder {
         ViewDescriptor.Builder view = ViewDescriptor.newBuilder()
                 .setName(create.view().name())
                 .setSql(create.sql())
-                .setVersion(context.relations().versionOfNewText())
+                .setVersion(context.clusterVersion().number())
                 .addAllSources(context.relations().recorded())
                 .setTimeZone(Regions.nameOf(namespace.timeZone()))
                 .setCreatedMicros(Micros.of(namespace.now()));

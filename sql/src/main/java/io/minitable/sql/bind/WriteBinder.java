@@ -2,7 +2,6 @@ package io.minitable.sql.bind;
 
 import com.google.common.collect.Streams;
 import io.minitable.core.Column;
-import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.rpc.cluster.KeptTimes;
@@ -236,9 +235,7 @@ final class WriteBinder {
                 assignments.add(new Assignment(position, value));
             } else if (!value.equals(target.columns().get(position))
                     && (excluded.isEmpty() || !value.equals(excluded.get(position)))) {
-                if (!excluded.isEmpty()
-                        || columns.get(position).hidden()
-                        || !Gate.ATOMIC_COMMITS.isOpenAt(context.clusterVersion())) {
+                if (!excluded.isEmpty() || columns.get(position).hidden()) {
                     throw Errors.unsupported(
                             "changing the primary key column \""
                                     + columns.get(position).name() + "\"",

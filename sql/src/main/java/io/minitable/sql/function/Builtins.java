@@ -2,7 +2,6 @@ package io.minitable.sql.function;
 
 import com.google.common.base.Preconditions;
 import io.minitable.core.ClusterVersion;
-import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.compute.Bodies;
@@ -59,7 +58,7 @@ public final class Builtins {
         TextLayout.registerNameCheck(REGISTRY);
         REGISTRY.since(Letters.SINCE);
         Letters.register(REGISTRY);
-        REGISTRY.since(Gate.ROUGH_ANSWERS.since());
+        REGISTRY.since(new ClusterVersion(6));
         MathFunctions.registerPrecision(REGISTRY);
     }
 

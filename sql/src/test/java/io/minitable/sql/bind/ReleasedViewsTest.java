@@ -3,12 +3,7 @@ package io.minitable.sql.bind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.core.ClusterVersion;
-import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
-import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
-import io.minitable.core.TableSchema;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.Trees;
@@ -66,23 +61,6 @@ class ReleasedViewsTest {
 
         assertThatThrownBy(() -> names.bind(sql)).isInstanceOf(MinitableException.class);
         assertThat(names.bind("table old").relation().columns()).hasSize(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"-1, false", "0, true"})
-    void aDefaultDecodesUnderTheCollationOfTheClustersVersion(int sinceGate, boolean isOfC) {
-        Column column = Column.of("t", ColumnType.TEXT)
-                .withDefaultSql("lower(convert_from(convert_to(random()::text, 'UTF8'), 'UTF8'))");
-        var names = new LoneTable(
-                TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT), column), "id"),
-                ZoneOffset.UTC,
-                Instant.EPOCH,
-                ClusterVersion.stored(Gate.COLLATIONS.since().number() + sinceGate));
-
-        assertThat(Trees.containsScalar(
-                        Defaults.query(column, names, 1).relation(),
-                        part -> part instanceof Scalar.Call call && call.name().equals("ascii lower")))
-                .isEqualTo(isOfC);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.minitable.tablet.server;
 
-import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -10,7 +9,6 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
-import io.minitable.rpc.cluster.Cluster;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.FrozenTablet;
@@ -65,7 +63,6 @@ public final class Loads {
     }
 
     private final Environment environment;
-    private final Cluster cluster;
     private final Replicas replicas;
     private final Store store;
     private final Worker worker;
@@ -75,10 +72,9 @@ public final class Loads {
     private long intervals;
     private boolean changed;
 
-    public Loads(Environment environment, Cluster cluster, Replicas replicas, Store store, long maxCountedBytes) {
+    public Loads(Environment environment, Replicas replicas, Store store, long maxCountedBytes) {
         this.maxCountedBytes = maxCountedBytes;
         this.environment = environment;
-        this.cluster = cluster;
         this.replicas = replicas;
         this.store = store;
         this.worker = environment.newBackgroundWorker("tablet-size", 1);
@@ -115,9 +111,7 @@ public final class Loads {
         // Figures from before a split would have the tablet split again.
         if (load.size != null && load.size.range().equals(replica.range())) {
             report.setMeasured(true).setBytes(load.size.bytes()).setWritesPerSecond(load.reportedPerSecond);
-            if (Gate.READ_RATES.isOpenAt(cluster.version())) {
-                report.setReadsPerSecond(load.reportedReadsPerSecond);
-            }
+            report.setReadsPerSecond(load.reportedReadsPerSecond);
             load.size
                     .middle()
                     .filter(replica.tablet()::canSplitAt)

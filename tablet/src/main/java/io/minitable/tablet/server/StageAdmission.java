@@ -1,6 +1,5 @@
 package io.minitable.tablet.server;
 
-import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -42,11 +41,6 @@ final class StageAdmission {
     /** Null if the request may go on. */
     @Nullable
     MinitableException refusalOf(Stage stage, Replica leader) {
-        if (!Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())) {
-            return SqlState.OVERLOADED.error(
-                    "tablet server " + serverName + " has not heard that the cluster takes atomic commits",
-                    "Nothing was written. Check that most of the controllers are up, and try again.");
-        }
         Parts parts = leader.tablet().parts();
         if (parts.all().size() >= MAX_PARTS && parts.get(stage.getCommit()) == null) {
             return SqlState.OVERLOADED.error(

@@ -1,7 +1,6 @@
 package io.minitable.tablet.server;
 
 import io.minitable.core.CellSet;
-import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.protocol.KnownColumns;
@@ -120,11 +119,7 @@ public final class Ticker {
 
     public void start() {
         TabletLag lag = new TabletLag(loop, cluster.clock(), replicas, timer);
-        afterTick(() -> {
-            if (Gate.LATE_LEADERS.isOpenAt(cluster.version())) {
-                host.watchForLateness(lag::overdueNanos);
-            }
-        });
+        host.watchForLateness(lag::overdueNanos);
         timer.start();
     }
 

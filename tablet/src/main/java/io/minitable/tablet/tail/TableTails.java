@@ -439,7 +439,7 @@ final class TableTails {
     }
 
     private List<Span> spansToScan(Replica replica) {
-        return newestScan(replica).filter(_ -> copies.areAllowed() && !wantsCopy(replica)).stream()
+        return newestScan(replica).filter(_ -> !wantsCopy(replica)).stream()
                 .flatMap(scan -> scan.missing.among(replica.range()).stream())
                 .flatMap(keys -> Rows.spans(tableId, keys, HashBand.ALL).stream())
                 .toList();

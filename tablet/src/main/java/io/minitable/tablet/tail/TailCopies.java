@@ -2,7 +2,6 @@ package io.minitable.tablet.tail;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.minitable.core.Gate;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TailsCopy;
@@ -10,7 +9,6 @@ import io.minitable.protocol.TailsCopyRequest;
 import io.minitable.protocol.TailsKept;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
-import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.tablet.replica.Replica;
 import java.time.Duration;
@@ -22,7 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls by which the replicas of a tablet share its tails, so that only one of them ever scans it. For use on the loop. */
-record TailCopies(Environment environment, Cluster cluster) {
+record TailCopies(Environment environment) {
     /** A panel may be waiting, and another replica may have them too. */
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -31,16 +29,11 @@ record TailCopies(Environment environment, Cluster cluster) {
 
     private static final int MAX_REQUESTS = 30;
 
-    boolean areAllowed() {
-        return Gate.COPIED_TAILS.isOpenAt(cluster.version());
-    }
-
     /** The addresses of the other voters, the leader's first. */
     private List<String> peersOf(Replica replica) {
         long leaderId = replica.route().getLeaderId();
         return replica.group().members().getVotersList().stream()
-                .filter(peer ->
-                        areAllowed() && peer.getId() != environment.self().getId())
+                .filter(peer -> peer.getId() != environment.self().getId())
                 .sorted(Comparator.comparing(peer -> peer.getId() != leaderId))
                 .map(NodeRef::getAddress)
                 .toList();

@@ -78,7 +78,7 @@ public final class TailService {
         this.environment = environment;
         this.cluster = cluster;
         this.replicas = replicas;
-        this.copies = new TailCopies(environment, cluster);
+        this.copies = new TailCopies(environment);
         this.store = store;
         this.largeTables = new LargeTables(
                 store, settings.tailTableBytes(), Runtime.getRuntime().maxMemory() / HEAP_TO_ROOM);
@@ -116,9 +116,8 @@ public final class TailService {
         return wanted.tails.reply(request);
     }
 
-    /** While old servers cannot copy tails, each new leader would scan. */
     private void keepLargeTables() {
-        Catalog catalog = copies.areAllowed() ? cluster.catalog() : Catalog.EMPTY;
+        Catalog catalog = cluster.catalog();
         scanners.getLast()
                 .worker()
                 .call(() -> largeTables.in(catalog))
