@@ -5,6 +5,9 @@ package io.minitable.core;
  * deleted once {@link Build#oldest} has reached its version.
  */
 public enum Gate {
+    /** A part that is aborted in doubt is dropped before its rows are set aside, and small ones share a file. */
+    LOGGED_DOUBTS(7),
+
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6);
 

@@ -21,11 +21,13 @@ import io.minitable.protocol.AbsorbTabletRequest;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitRequest;
 import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.CreateTabletRequest;
+import io.minitable.protocol.DecidedCommit;
 import io.minitable.protocol.FreezeTabletRequest;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRef;
@@ -207,6 +209,15 @@ final class VirtualServers {
         catalog = catalog.toBuilder()
                 .setVersion(catalog.getVersion() + 1)
                 .setClusterVersion(VersionState.newBuilder().setActive(number))
+                .build();
+        servers.forEach(server -> server.cluster.publish(catalog));
+    }
+
+    /** As controllers that have been reminded of it. */
+    void listAsCommitted(CommitId commit) {
+        catalog = catalog.toBuilder()
+                .setVersion(catalog.getVersion() + 1)
+                .addCommits(DecidedCommit.newBuilder().setId(commit).setTimestamp(1))
                 .build();
         servers.forEach(server -> server.cluster.publish(catalog));
     }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,9 @@ final class CommitProposer {
             work.addDrains(part.id())
                     .setDrainTo(Math.max(work.getDrainTo(), timestamp))
                     .setDrainKeys(Math.min(DRAIN_KEYS, work.getDrainKeys() + keys));
+            if (part.isInDoubt()) {
+                work.addSetAside(part.id());
+            }
         }
     }
 
@@ -82,6 +86,9 @@ final class CommitProposer {
 
     /** For each staged part, the checks since its coordinator was last heard. */
     private Map<CommitId, Integer> silences = new HashMap<>();
+
+    /** For each part in doubt, whether this replica has set its rows aside. */
+    private final IdentityHashMap<CommitPart, Boolean> setAside = new IdentityHashMap<>();
 
     private long checkedMark;
     private Loop.@Nullable Timer drainTimer;
@@ -117,6 +124,11 @@ final class CommitProposer {
     /** A node that has lost its disk may lead before it has heard of the cluster's version. */
     private boolean isOpen() {
         return Gate.ATOMIC_COMMITS.isOpenAt(replicas.clusterVersion());
+    }
+
+    /** Until it does, a part has to be set aside before it is told of an abort in doubt. */
+    boolean keepsDoubts() {
+        return Gate.LOGGED_DOUBTS.isOpenAt(replicas.clusterVersion());
     }
 
     /** Lengthens a hold's lead for a slow log, and by the time that a large part's rows need to get ahead. */
@@ -181,6 +193,7 @@ final class CommitProposer {
         if (inFlight.size() >= ENTRIES_IN_FLIGHT || !isOpen()) {
             return;
         }
+        setDoubtedPartsAside();
         Commits.Builder work = Commits.newBuilder();
         List<Waiting> packed = new ArrayList<>();
         for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
@@ -192,6 +205,18 @@ final class CommitProposer {
         addDrains(work);
         if (work.getStepsCount() > 0 || work.getDrainsCount() > 0) {
             var _ = log(work, packed);
+        }
+    }
+
+    private void setDoubtedPartsAside() {
+        setAside.keySet().removeIf(part -> !part.isInDoubt());
+        for (CommitPart part : parts.all()) {
+            if (part.isInDoubt() && keepsDoubts() && setAside.putIfAbsent(part, false) == null) {
+                replicas.droppedParts().keepSoon(replica, part).thenAccept(isKept -> {
+                    setAside.compute(part, (_, _) -> isKept ? true : null);
+                    review();
+                });
+            }
         }
     }
 
@@ -248,6 +273,7 @@ final class CommitProposer {
         long nextMicros = Long.MAX_VALUE;
         for (CommitPart part : parts.all().stream()
                 .filter(each -> (each.isDecided() || told.containsKey(each.id())) && !isCoveredInFlight(each))
+                .filter(each -> !each.isInDoubt() || setAside.getOrDefault(each, false))
                 .sorted(Comparator.comparingInt(CommitPart::size))
                 .toList()) {
             long timestamp = part.isDecided() ? part.commitTimestamp() : told.getOrDefault(part.id(), 0L);
@@ -288,7 +314,9 @@ final class CommitProposer {
     }
 
     private CompletableFuture<?> log(Commits.Builder draft, List<Waiting> packed) {
-        Commits work = draft.setDrainBytes(replicas.drainBytes()).build();
+        Commits work = draft.setDrainBytes(replicas.drainBytes())
+                .setKeepsDoubts(keepsDoubts())
+                .build();
         inFlight.add(work);
         CompletableFuture<?> applied = replica.proposer()
                 .commandWithResults(TabletCommand.newBuilder().setCommits(work))

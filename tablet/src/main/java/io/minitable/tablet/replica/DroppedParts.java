@@ -1,12 +1,13 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.core.DurableFiles;
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.AbandonedRowsHeader;
 import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.DoubtedPart;
 import io.minitable.protocol.LostWrites;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
@@ -15,15 +16,16 @@ import io.minitable.tablet.replica.UnlistedFiles.Unlisted;
 import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.FrozenTablet;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,22 +36,38 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A home cannot tell a rollback from an election, so a file is at first {@linkplain UnlistedFiles unlisted}. It is listed, and the
  * part's keys with it as lost, if the home has been forced since the hold, or a listed loss may include its decision, or controllers that
- * were the home have been reminded of the commit. Only the leader that drops a part has its file. On the loop only.
+ * were the home have been reminded of the commit. Only the leader that discards a part has its file. On the loop only.
  */
 final class DroppedParts {
     private static final Logger LOG = LoggerFactory.getLogger(DroppedParts.class);
     private static final String KIND = "part";
-    private static final String FATE =
-            "dropped them, though the home of their commit may have lost its decision to commit";
+
+    /** Larger parts get files of their own. */
+    private static final int SMALL_KEYS = 1024;
+
+    private static final int SMALL_BYTES = 1 << 20;
+
+    /** A bundle's keys are gathered on the loop. */
+    private static final int BUNDLE_KEYS = 8192;
+
+    private static final int BUNDLE_PARTS = 512;
+
+    /** Beyond so many parts, the oldest unlisted files are deleted. */
+    private static final int MAX_PARTS = 16_384;
 
     private final Environment environment;
     private final Cluster cluster;
     private final Worker writer;
-    private final AsideFolder aside;
+    private final PartFiles files;
     private final Consumer<List<LostWrites>> lossListener;
 
-    /** The unlisted files, by the names that they get when they are listed. */
-    private final Map<String, DoubtedPart> doubted = new TreeMap<>();
+    /** The parts in each unlisted file or bundle. All go by the names that they get when they are listed. */
+    private final Map<String, Map<String, DoubtedPart>> doubted = new TreeMap<>();
+
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private boolean isBundling;
+
+    private record Waiting(Replica leader, CommitPart part, CompletableFuture<Boolean> isKept) {}
 
     DroppedParts(
             Environment environment,
@@ -60,52 +78,124 @@ final class DroppedParts {
         this.environment = environment;
         this.cluster = cluster;
         this.writer = writer;
-        this.aside = aside;
+        this.files = new PartFiles(aside);
         this.lossListener = lossListener;
     }
 
     void start(UnlistedFiles unlisted) {
         unlisted.watch(KIND, this::review);
         // A catalog may list a commit for less time than lies between two reviews.
-        cluster.onCatalog(environment.loop(), _ -> listLost(List.of()));
+        cluster.onCatalog(environment.loop(), _ -> listLost(doubted.keySet(), List.of()));
     }
 
-    /** Completes once the part may be dropped. It never fails, since the part has to end: without a file, its keys are listed at once. */
-    CompletableFuture<?> keep(Replica leader, CommitPart part, CommitOutcome.Doubt doubt) {
+    /** As {@link #keep}, for a part in doubt. It gives false if the part or the replica has ended first. */
+    CompletableFuture<Boolean> keepSoon(Replica leader, CommitPart part) {
+        if (part.size() > SMALL_KEYS || part.bytes() > SMALL_BYTES) {
+            return keep(leader, part, part.doubt());
+        }
+        waiting.add(new Waiting(leader, part, new CompletableFuture<>()));
+        bundleSoon();
+        return waiting.getLast().isKept;
+    }
+
+    /** Completes once the part may be discarded. It never fails, since the part has to end: without a file, its keys are listed at once. */
+    CompletableFuture<Boolean> keep(Replica leader, CommitPart part, CommitOutcome.Doubt doubt) {
         if (part.size() == 0) {
             return CompletableFuture.completedFuture(true);
         }
         FrozenTablet tablet = leader.tablet().freeze();
-        DoubtedPart dropped = describe(leader, part, doubt, tablet.at());
-        AbandonedRowsHeader header = Abandonments.header(
-                        tablet, Abandonments.request(leader.tablet().record(), cluster.catalog()))
-                .setPart(dropped)
-                .build();
-        String name = "%s-%016d-of-table-%d-%d_%x%s"
+        AbandonedRowsHeader header = header(leader, part, doubt, tablet);
+        String name = nameOf(leader, part, KeptRows.SUFFIX);
+        CompletableFuture<Void> written = writer.run(() -> {
+            try (var rows = new KeptRows.Chain(
+                    List.of(() -> tablet.promisedRows(header.getPart().getCommit()::equals)))) {
+                files.write(name, header, rows);
+            }
+        });
+        return watch(name, Map.of(name, header.getPart()), written.whenComplete((_, _) -> tablet.close()));
+    }
+
+    /** One bundle is written at a time, and the next has all that came meanwhile. */
+    private void bundleSoon() {
+        if (!isBundling && !waiting.isEmpty()) {
+            isBundling = true;
+            environment
+                    .loop()
+                    .execute(() -> keepBundle(takeBundle()).thenRun(() -> {
+                        isBundling = false;
+                        bundleSoon();
+                    }));
+        }
+    }
+
+    private List<Waiting> takeBundle() {
+        List<Waiting> bundle = new ArrayList<>();
+        for (int keys = 0; !waiting.isEmpty() && keys < BUNDLE_KEYS && bundle.size() < BUNDLE_PARTS; ) {
+            Waiting next = waiting.remove();
+            if (next.leader.isServing() && next.part.isInDoubt()) {
+                bundle.add(next);
+                keys += next.part.size();
+            } else {
+                next.isKept.complete(false);
+            }
+        }
+        return bundle;
+    }
+
+    private CompletableFuture<?> keepBundle(List<Waiting> bundle) {
+        if (bundle.isEmpty()) {
+            return Futures.done();
+        }
+        Map<Long, FrozenTablet> tablets = new TreeMap<>();
+        Map<String, DoubtedPart> described = new TreeMap<>();
+        List<PartFiles.SmallPart> parts = new ArrayList<>();
+        for (Waiting each : bundle) {
+            FrozenTablet tablet = tablets.computeIfAbsent(
+                    each.leader.id(), _ -> each.leader.tablet().freeze());
+            String name = nameOf(each.leader, each.part, KeptRows.SUFFIX);
+            AbandonedRowsHeader header = header(each.leader, each.part, each.part.doubt(), tablet);
+            List<Key> keys = each.part.lockedKeys();
+            long heldAt = each.part.heldAt();
+            described.put(name, header.getPart());
+            parts.add(new PartFiles.SmallPart(name, header, () -> tablet.stagedRows(keys, heldAt)));
+        }
+        String name = nameOf(bundle.getLast().leader, bundle.getLast().part, PartFiles.BUNDLE_SUFFIX);
+        CompletableFuture<Void> written = writer.run(() -> files.writeBundle(name, parts))
+                .whenComplete((_, _) -> tablets.values().forEach(FrozenTablet::close));
+        return watch(name, described, written).thenRun(() -> bundle.forEach(each -> each.isKept.complete(true)));
+    }
+
+    private CompletableFuture<Boolean> watch(
+            String name, Map<String, DoubtedPart> parts, CompletableFuture<Void> written) {
+        return written.handle((_, failure) -> {
+            warn(name, failure);
+            if (failure != null) {
+                lossListener.accept(
+                        parts.values().stream().map(DoubtedPart::getLoss).toList());
+            } else {
+                doubted.put(name, parts);
+                listLost(Set.of(name), List.of());
+            }
+            return true;
+        });
+    }
+
+    private static String nameOf(Replica leader, CommitPart part, String suffix) {
+        return "%s-%016d-of-table-%d-%d_%x%s"
                 .formatted(
                         KIND,
                         part.heldAt(),
                         leader.tableId(),
                         leader.id(),
                         part.id().getLow(),
-                        KeptRows.SUFFIX);
-        return writer.run(() -> aside.keep(unlistedName(name), out -> {
-                    try (var rows =
-                            new KeptRows.Chain(List.of(() -> tablet.promisedRows(dropped.getCommit()::equals)))) {
-                        return KeptRows.write(header, FATE, out, rows);
-                    }
-                }))
-                .handle((_, failure) -> {
-                    tablet.close();
-                    warn(name, failure);
-                    if (failure != null) {
-                        lossListener.accept(List.of(dropped.getLoss()));
-                    } else {
-                        doubted.put(name, dropped);
-                        listLost(List.of());
-                    }
-                    return true;
-                });
+                        suffix);
+    }
+
+    private AbandonedRowsHeader header(
+            Replica leader, CommitPart part, CommitOutcome.Doubt doubt, FrozenTablet tablet) {
+        return Abandonments.header(tablet, Abandonments.request(leader.tablet().record(), cluster.catalog()))
+                .setPart(describe(leader, part, doubt, tablet.at()))
+                .build();
     }
 
     private DoubtedPart describe(Replica leader, CommitPart part, CommitOutcome.Doubt doubt, long time) {
@@ -125,60 +215,87 @@ final class DroppedParts {
                         .setFrom(part.heldAt() - 1)
                         .setTo(Math.max(part.heldAt(), time))
                         .addNotes("%s had some rows of tablet %d, and %s"
-                                .formatted(environment.self().getName(), leader.id(), FATE)))
+                                .formatted(environment.self().getName(), leader.id(), PartFiles.FATE)))
                 .build();
     }
 
-    private CompletableFuture<List<Unlisted>> review(List<Unlisted> files, List<LostWrites> losses) {
-        List<Unlisted> unread = files.stream()
+    private CompletableFuture<List<Unlisted>> review(List<Unlisted> newestFirst, List<LostWrites> losses) {
+        List<Unlisted> unread = newestFirst.stream()
                 .filter(file -> !doubted.containsKey(file.listedName()))
                 .toList();
-        return writer.call(() -> new Found(read(unread), Set.copyOf(aside.names())))
+        return writer.call(
+                        () -> new Found(read(unread), Set.copyOf(files.aside().names())))
                 .thenApply(found -> {
                     doubted.putAll(found.parts());
-                    doubted.keySet().removeIf(name -> !found.names().contains(unlistedName(name)));
-                    listLost(losses);
-                    return files.stream()
-                            .filter(file -> doubted.containsKey(file.listedName()))
-                            .toList();
+                    doubted.keySet().removeIf(name -> !found.names().contains(PartFiles.unlisted(name)));
+                    listLost(doubted.keySet(), losses);
+                    return withinBound(newestFirst);
                 });
     }
 
-    private record Found(Map<String, DoubtedPart> parts, Set<String> names) {}
+    private record Found(Map<String, Map<String, DoubtedPart>> parts, Set<String> names) {}
 
     /** A file that cannot be read is listed, so that an operator hears of it. */
-    private Map<String, DoubtedPart> read(List<Unlisted> files) throws IOException {
-        Map<String, DoubtedPart> parts = new TreeMap<>();
-        Set<String> names = Set.copyOf(aside.names());
+    private Map<String, Map<String, DoubtedPart>> read(List<Unlisted> unread) throws IOException {
+        Map<String, Map<String, DoubtedPart>> parts = new TreeMap<>();
+        Set<String> names = Set.copyOf(files.aside().names());
         for (Unlisted file :
-                files.stream().filter(each -> names.contains(each.name())).toList()) {
-            try (InputStream stored = aside.read(file.name());
-                    InputStream in = new GZIPInputStream(stored)) {
-                parts.put(
-                        file.listedName(),
-                        Objects.requireNonNull(AbandonedRowsHeader.parseDelimitedFrom(in))
-                                .getPart());
+                unread.stream().filter(each -> names.contains(each.name())).toList()) {
+            try {
+                parts.put(file.listedName(), files.read(file.listedName()));
             } catch (IOException unreadable) {
                 warn(file.name(), unreadable);
-                aside.rename(file.name(), file.listedName());
+                files.list(file.listedName());
             }
         }
         return parts;
     }
 
-    private void listLost(List<LostWrites> losses) {
-        Catalog catalog = cluster.catalog();
-        List.copyOf(doubted.keySet()).forEach(name -> {
-            DoubtedPart part = Objects.requireNonNull(doubted.get(name));
-            if (wasForced(part, catalog)
-                    || isCommitted(part, catalog)
-                    || losses.stream().anyMatch(loss -> mayHaveDecision(loss, part))) {
-                doubted.remove(name);
-                lossListener.accept(List.of(part.getLoss()));
-                writer.run(() -> aside.rename(unlistedName(name), name))
-                        .whenComplete((_, failure) -> warn(name, failure));
+    /** Gives the files that stay unlisted, and deletes those that are too many. */
+    private List<Unlisted> withinBound(List<Unlisted> newestFirst) {
+        List<Unlisted> staying = new ArrayList<>();
+        int count = 0;
+        for (Unlisted file : newestFirst) {
+            Map<String, DoubtedPart> parts = doubted.get(file.listedName());
+            if (parts != null && count < MAX_PARTS) {
+                count += parts.size();
+                staying.add(file);
+            } else if (parts != null) {
+                doubted.remove(file.listedName());
+                change(file.name(), () -> files.aside().discard(file.name()));
             }
-        });
+        }
+        return staying;
+    }
+
+    private void listLost(Set<String> fileNames, List<LostWrites> losses) {
+        Catalog catalog = cluster.catalog();
+        Predicate<DoubtedPart> isLost = part -> wasForced(part, catalog)
+                || isCommitted(part, catalog)
+                || losses.stream().anyMatch(loss -> mayHaveDecision(loss, part));
+        for (String file : List.copyOf(fileNames)) {
+            Map<String, DoubtedPart> parts = doubted.getOrDefault(file, Map.of());
+            if (parts.values().stream().noneMatch(isLost)) {
+                continue;
+            }
+            doubted.remove(file);
+            if (file.endsWith(PartFiles.BUNDLE_SUFFIX)) {
+                change(file, () -> files.unpack(file));
+            }
+            parts.forEach((name, part) -> {
+                if (isLost.test(part)) {
+                    lossListener.accept(List.of(part.getLoss()));
+                    change(name, () -> files.list(name));
+                } else {
+                    doubted.put(name, Map.of(name, part));
+                }
+            });
+        }
+    }
+
+    /** Changes are made in the order given. */
+    private void change(String name, Worker.Task task) {
+        writer.run(task).whenComplete((_, failure) -> warn(name, failure));
     }
 
     /**
@@ -210,10 +327,6 @@ final class DroppedParts {
                         .overlaps(Messages.range(part.getHome().getKeys()))
                 && loss.getFrom() < part.getDeadline()
                 && part.getMadeAt() <= Math.max(loss.getTo(), loss.getNoticedAt());
-    }
-
-    private static String unlistedName(String name) {
-        return name + DurableFiles.UNLISTED_SUFFIX;
     }
 
     private static void warn(String name, @Nullable Throwable failure) {

@@ -60,8 +60,15 @@ final class KeptRows {
 
     private KeptRows() {}
 
-    /** Gives the file's note. */
+    /** Gives the file's note, and logs it. */
     static String write(AbandonedRowsHeader header, String fate, OutputStream file, Source rows) throws IOException {
+        String note = writeQuietly(header, fate, file, rows);
+        LOG.warn("Set aside: {}", note);
+        return note;
+    }
+
+    static String writeQuietly(AbandonedRowsHeader header, String fate, OutputStream file, Source rows)
+            throws IOException {
         AbandonReplicaRequest request = header.getRequest();
         long all = 0;
         long later = 0;
@@ -73,7 +80,7 @@ final class KeptRows {
                 later += row.getCommitTimestamp() > request.getInheritedUntil() ? 1 : 0;
             }
         }
-        String note = "%d rows of table %s from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
+        return "%d rows of table %s from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
                 .formatted(
                         all,
                         tableName(header),
@@ -83,8 +90,6 @@ final class KeptRows {
                                 ? "the table may lack all of them"
                                 : "%d were written after %s, and the table may lack those"
                                         .formatted(later, Micros.toInstant(request.getInheritedUntil())));
-        LOG.warn("Set aside: {}", note);
-        return note;
     }
 
     /** In quotes, or the table's id if the node had no catalog. */

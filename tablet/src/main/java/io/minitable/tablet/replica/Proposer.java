@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Stage;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.Closing;
@@ -137,6 +138,12 @@ public final class Proposer {
     }
 
     void write(WriteRequest request, CompletableFuture<WriteResult> result) {
+        if (wouldHoldLate(request.getStage())) {
+            result.complete(new WriteResult.Refused(SqlState.SERIALIZATION_FAILURE.error(
+                    "tablet " + replica.id() + " is too busy to hold a part with its stage",
+                    "Nothing was written. Try again.")));
+            return;
+        }
         wake();
         RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(request));
         result.thenRun(rows.release());
@@ -151,6 +158,18 @@ public final class Proposer {
         }
         awaitLongTurn();
         rows.loaded().thenRun(this::drainSoon);
+    }
+
+    /**
+     * Whether it carries a hold, and would stand in line while the commit's other parts are held. Its coordinator then stages all parts
+     * before it holds any.
+     */
+    private boolean wouldHoldLate(Stage stage) {
+        return stage.hasHold()
+                && !stage.getWhole()
+                && !waiting.isEmpty()
+                && loop.nanoTime() - waiting.getFirst().sinceNanos()
+                        > 1_000 * stage.getHold().getLeadMicros() / 2;
     }
 
     /** Commits an entry without writes, which raises {@code last} to the present. Fails with a MinitableException. */

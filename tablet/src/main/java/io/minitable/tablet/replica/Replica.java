@@ -135,7 +135,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             return CompletableFuture.failedFuture(mayBeOutdated());
         }
         CommitPart part = tablet.parts().get(step.getCommit());
-        return step.getTell().hasDoubt() && part != null && part.state() == CommitPart.State.HELD && leading()
+        return step.getTell().hasDoubt()
+                        && !commits.keepsDoubts()
+                        && part != null
+                        && part.state() == CommitPart.State.HELD
+                        && leading()
                 ? replicas.droppedParts()
                         .keep(this, part, step.getTell().getDoubt())
                         .thenCompose(_ -> commits.step(key, step))

@@ -70,7 +70,7 @@ final class UnlistedFiles {
     }
 
     private List<Unlisted> newestFirst(String kind) throws IOException {
-        Pattern pattern = Pattern.compile("(" + kind + "-(\\d+)-of-table-(\\d+)-\\w+\\.(?:writes|rows))"
+        Pattern pattern = Pattern.compile("(" + kind + "-(\\d+)-of-table-(\\d+)-\\w+\\.(?:writes|rows|zip))"
                 + Pattern.quote(DurableFiles.UNLISTED_SUFFIX));
         return aside.names().reversed().stream()
                 .map(pattern::matcher)

@@ -9,6 +9,8 @@ import io.minitable.protocol.CommitState;
 import io.minitable.protocol.Hold;
 import io.minitable.protocol.PartRecord;
 import io.minitable.tablet.storage.LockPages;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -25,7 +27,7 @@ public final class CommitPart {
         HELD,
         /** Its rows go into place once the tablet's time has reached {@link #commitTimestamp}. */
         COMMITTED,
-        /** It is being discarded, and holds up no reader. */
+        /** It holds up no reader, and is being discarded unless it {@link #isInDoubt}. */
         DROPPED
     }
 
@@ -71,6 +73,15 @@ public final class CommitPart {
         return record.getOutcome().getKind() != CommitOutcome.Kind.UNDECIDED;
     }
 
+    /** Whether it was dropped by a home that may have lost its commit, and its rows have yet to be set aside. */
+    public boolean isInDoubt() {
+        return record.getOutcome().hasDoubt();
+    }
+
+    public CommitOutcome.Doubt doubt() {
+        return record.getOutcome().getDoubt();
+    }
+
     /** When its commit's first attempt began. */
     public long beganAt() {
         return record.getBeganAt();
@@ -107,6 +118,11 @@ public final class CommitPart {
         };
     }
 
+    /** The lowest timestamp with which its rows may have been acknowledged, or {@code Long.MAX_VALUE}. */
+    long promisedFrom() {
+        return isInDoubt() ? heldAt() : earliest();
+    }
+
     /** Whether it has captured rows that are not yet in the change log. */
     public boolean hasCapturedRows() {
         return !captured.isEmpty();
@@ -133,6 +149,14 @@ public final class CommitPart {
 
     public boolean locksAnyOf(KeyRange keys) {
         return others.overlaps(keys) || captured.overlaps(keys);
+    }
+
+    /** In order. Only for a small part. */
+    public List<Key> lockedKeys() {
+        List<Key> keys = new ArrayList<>(size());
+        List.of(captured, others).forEach(some -> some.entries().forEach(entry -> keys.add(entry.key())));
+        Collections.sort(keys);
+        return keys;
     }
 
     /** How many keys it locks. */

@@ -103,7 +103,7 @@ public final class Drain {
         for (Share share : shares) {
             CommitPart part = share.part();
             long timestamp = part.commitTimestamp();
-            if (!part.isDecided() || timestamp > time) {
+            if (!part.isDecided() || timestamp > time || part.isInDoubt()) {
                 continue;
             }
             List<SortedKeys.Entry> done = new ArrayList<>(share.rows().size());

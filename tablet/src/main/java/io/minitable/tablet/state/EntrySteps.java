@@ -14,6 +14,7 @@ import io.minitable.protocol.TabletRecord;
 import io.minitable.rpc.Messages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the steps of commits that one log entry has, and its lapses. Repeating a step changes nothing. */
@@ -49,6 +50,9 @@ final class EntrySteps {
                 parts.lapse(part);
             }
         }
+        entry.getCommits().getSetAsideList().stream()
+                .flatMap(commit -> Stream.ofNullable(parts.get(commit)))
+                .forEach(parts::endDoubt);
         return results;
     }
 
@@ -66,8 +70,8 @@ final class EntrySteps {
             }
             case DECIDE -> {
                 outcome = decide(logged, part);
-                // A part that is dropped in doubt is set aside first, so it waits to be told.
-                if (!outcome.hasDoubt()) {
+                // A part that cannot keep the doubt is set aside first, so it waits to be told.
+                if (!outcome.hasDoubt() || entry.getCommits().getKeepsDoubts()) {
                     tell(part, outcome);
                 }
             }
@@ -88,7 +92,9 @@ final class EntrySteps {
     }
 
     private void tell(@Nullable CommitPart part, CommitOutcome outcome) {
-        if (part != null) {
+        if (part != null && entry.getCommits().getKeepsDoubts()) {
+            parts.tellKeepingDoubt(part, outcome);
+        } else if (part != null) {
             parts.tell(part, outcome);
         }
     }

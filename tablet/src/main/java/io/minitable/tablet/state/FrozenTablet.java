@@ -5,6 +5,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.CommitId;
+import io.minitable.protocol.StagedRow;
 import io.minitable.protocol.TableCells;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
@@ -22,6 +23,7 @@ import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -89,6 +91,19 @@ public final class FrozenTablet implements TabletView {
     /** As {@link PromisedRows}, of these commits. It blocks. */
     public RowCursor promisedRows(Predicate<CommitId> commits) {
         return new PromisedRows(snapshot, record, commits);
+    }
+
+    /** The rows that are staged for these locked keys, with this timestamp. It blocks. */
+    public List<StoredRow> stagedRows(List<Key> keys, long timestamp) {
+        List<StoredRow> rows = new ArrayList<>();
+        for (Key key : keys) {
+            byte[] stored = snapshot.get(Space.ROWS, StagedRows.locate(record.getTableId(), key));
+            StagedRow row = StagedRows.decode(Objects.requireNonNull(stored));
+            if (row.hasValue()) {
+                rows.add(new StoredRow(key, timestamp, row.getValue().toByteArray()));
+            }
+        }
+        return rows;
     }
 
     /** With the {@link #parts}, all that another node needs to hold the same tablet. */

@@ -93,15 +93,15 @@ public final class Parts {
         return owner;
     }
 
-    /** Whether one is held or committed, so that its rows may yet go into place. */
+    /** Whether one is held, committed or in doubt, so that its rows must not vanish. */
     public boolean hasPromises() {
-        return byId.values().stream().anyMatch(part -> part.earliest() != Long.MAX_VALUE);
+        return byId.values().stream().anyMatch(part -> part.promisedFrom() != Long.MAX_VALUE);
     }
 
     /** The lowest timestamp that their rows may get, or 0 if none has promised anything. */
     public long heldFrom() {
         return byId.values().stream()
-                .mapToLong(CommitPart::earliest)
+                .mapToLong(CommitPart::promisedFrom)
                 .filter(earliest -> earliest != Long.MAX_VALUE)
                 .min()
                 .orElse(0);
@@ -207,6 +207,26 @@ public final class Parts {
             boolean commits = outcome.getKind() == CommitOutcome.Kind.COMMITTED
                     && part.earliest() <= outcome.getCommitTimestamp();
             update(part, part.record().toBuilder().setOutcome(commits ? outcome : Outcomes.ABORTED));
+        }
+    }
+
+    /** As {@link #tell}, but a held part keeps the doubt of an abort. An abort that is beyond doubt ends that. */
+    void tellKeepingDoubt(CommitPart part, CommitOutcome outcome) {
+        if (outcome.hasDoubt() && part.state() == State.HELD && part.size() > 0) {
+            update(
+                    part,
+                    part.record().toBuilder()
+                            .setOutcome(Outcomes.ABORTED.toBuilder().setDoubt(outcome.getDoubt())));
+        } else if (part.isInDoubt() && outcome.equals(Outcomes.ABORTED)) {
+            endDoubt(part);
+        } else {
+            tell(part, outcome);
+        }
+    }
+
+    void endDoubt(CommitPart part) {
+        if (part.isInDoubt()) {
+            update(part, part.record().toBuilder().setOutcome(Outcomes.ABORTED));
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The staged rows of a tablet's held and committed parts, in key order, each with the lowest timestamp that it may get. Any of them may
+ * The staged rows of a tablet's held, committed and doubted parts, in key order, each with the lowest timestamp that it may get. Any of them may
  * have been acknowledged, so they are kept with a replica's other rows when that is given up. Reading blocks.
  */
 final class PromisedRows implements RowCursor {
@@ -29,8 +29,8 @@ final class PromisedRows implements RowCursor {
                 var part = new CommitPart(
                         Formats.parse(PartRecord.parser(), commits.value()),
                         LockPages.onHeap().newAccount());
-                if (part.earliest() != Long.MAX_VALUE && isWanted.test(part.id())) {
-                    timestamps.put(part.id(), part.earliest());
+                if (part.promisedFrom() != Long.MAX_VALUE && isWanted.test(part.id())) {
+                    timestamps.put(part.id(), part.promisedFrom());
                 }
             }
         }
