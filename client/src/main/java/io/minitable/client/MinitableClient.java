@@ -10,10 +10,13 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.rpc.net.Address;
 import io.minitable.rpc.net.ProcessEnvironment;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +38,8 @@ import java.util.function.Supplier;
  * }
  */
 public final class MinitableClient implements AutoCloseable {
+    private static final long LONGEST_PAUSE_MICROS = 100_000;
+
     private final Environment environment;
     private final ClientOptions options;
     private final Runnable onClose;
@@ -131,6 +136,7 @@ public final class MinitableClient implements AutoCloseable {
         var table = new Catalog.Table(
                 described,
                 Messages.schema(described.getSchema()).withoutDropped().ofTable(described.getId()));
+        writer.noteStart(table.startMicros());
         boolean isMarked = described.getAlteredVersion() != 0;
         return new Table(table, session(table), true, isMarked ? ColumnMarks.of(described) : null);
     }
@@ -183,6 +189,24 @@ public final class MinitableClient implements AutoCloseable {
                 catalog.tables().stream().mapToLong(Catalog.Table::id).max().orElse(0);
         // A table with a higher id may be one that this catalog is too old to know.
         sessions.keySet().removeIf(id -> id < newestId && catalog.table(id).isEmpty());
+    }
+
+    /**
+     * For a gateway. Completes once the start of a table, a column or a view has come, which as a rule is at once. This client's writes then
+     * get higher timestamps. A tablet that was given such a time any earlier would make the clock leap.
+     */
+    public CompletableFuture<Void> awaitStart(long micros, ClusterClock clock) {
+        if (micros <= writer.latestStart()) {
+            return Futures.done();
+        }
+        long reached = clock.bounds().reachedMicros();
+        if (reached != 0 && reached < micros) {
+            // The clock may leap meanwhile.
+            Duration ahead = Duration.of(Math.min(micros - reached, LONGEST_PAUSE_MICROS), ChronoUnit.MICROS);
+            return environment.loop().after(ahead).thenCompose(_ -> awaitStart(micros, clock));
+        }
+        writer.noteStart(micros);
+        return Futures.done();
     }
 
     /** For a gateway. No force waits for a drained one, so even its running statements use no tablet unless the condition holds. */

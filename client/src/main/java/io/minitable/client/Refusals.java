@@ -46,6 +46,8 @@ final class Refusals {
             case GENERATED_NULL ->
                 SqlState.NOT_NULL_VIOLATION.error(
                         "a generated column that is NOT NULL would be null for the key (" + key + ")");
+            case RENAMED_TABLE ->
+                SqlState.UNDEFINED_TABLE.error("the table was renamed", "Nothing was written. Open the table again.");
             case LOCKED_KEY -> lockedTooLong(key);
             case FOREIGN_CELLS -> WriteShapes.misfit();
             case null, default -> SqlState.INTERNAL_ERROR.error("a tablet gave the unknown result " + result);

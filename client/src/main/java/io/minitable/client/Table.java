@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One table, with the columns that it had when it was opened. Any thread may use it. After the table is dropped or
- * truncated, operations fail with 42P01: open it again.
+ * truncated, operations fail with 42P01, as writes do after it is renamed: open it again.
  *
  * <p>A bad value is thrown at once, and nothing is sent. All else is reported through the future, as a
  * {@link io.minitable.core.MinitableException}: 40003 if a write may or may not have been applied, and otherwise nothing
@@ -74,7 +74,15 @@ public final class Table {
         this.session = session;
         this.giver = session.plainGiver();
         this.mark = mark;
-        this.markOfWrites = withDrops(mark, table);
+        this.markOfWrites = withDrops(mark == null ? markOfName(table) : mark, table);
+    }
+
+    /** Tablets take the writes to a renamed table only from those who know of that. */
+    private static @Nullable ColumnsMark markOfName(Catalog.Table table) {
+        long renamed = table.descriptor().getRenamedVersion();
+        return renamed == 0
+                ? null
+                : ColumnsMark.newBuilder().setAlteredVersion(renamed).build();
     }
 
     /** A rollback can bring back a dropped column, whose cell every write clears. It cannot if the table was made without it. */
@@ -345,7 +353,17 @@ public final class Table {
      * It keeps no order with this client's other writes.
      */
     public CompletableFuture<SweptPage> sweep(SweepRequest request) {
-        return session.sweep(request, giver.deadline(), giver.check());
+        return session.sweep(
+                request.toBuilder()
+                        .setRenamedVersion(table.descriptor().getRenamedVersion())
+                        .build(),
+                giver.deadline(),
+                giver.check());
+    }
+
+    /** For gateways: the latest start that the client has {@linkplain MinitableClient#awaitStart waited for}. No pin may lie below it. */
+    public long latestStart() {
+        return session.latestStart();
     }
 
     /** Makes any read of a tablet's leader, with the client's routing and retries. Cancelling it ends the retries. */

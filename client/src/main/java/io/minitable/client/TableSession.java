@@ -70,6 +70,10 @@ final class TableSession {
         return queues;
     }
 
+    long latestStart() {
+        return writer.latestStart();
+    }
+
     boolean isOf(Writer client) {
         return writer.equals(client);
     }

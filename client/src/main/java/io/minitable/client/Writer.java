@@ -7,6 +7,7 @@ import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** What all of a client's requests share: one sequence, and the latest time that it has seen. */
 final class Writer {
@@ -21,6 +22,7 @@ final class Writer {
 
     private volatile boolean servesSessions;
     private volatile ClusterVersion clusterVersion = Build.CURRENT.oldest();
+    private final LongAccumulator latestStart = new LongAccumulator(Math::max, 0);
     private long lastSequence;
     private long lastWriteNumber;
     private long seenTimestamp;
@@ -107,7 +109,17 @@ final class Writer {
         return seenTimestamp + (environment.loop().nanoTime() - seenAtNanos) / 1_000;
     }
 
+    /** Notes the start of a name that is about to be used, which must have come. Any thread may call. */
+    void noteStart(long micros) {
+        latestStart.accumulate(micros);
+    }
+
+    long latestStart() {
+        return latestStart.get();
+    }
+
+    /** Later requests commit above it. */
     long latestTimestamp() {
-        return seenTimestamp;
+        return Math.max(seenTimestamp, latestStart());
     }
 }

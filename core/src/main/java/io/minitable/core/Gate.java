@@ -8,6 +8,9 @@ public enum Gate {
     /** A part that is aborted in doubt is dropped before its rows are set aside, and small ones share a file. */
     LOGGED_DOUBTS(7),
 
+    /** Views have a start, a rename ends its old name at the tablets, and a block names the views that it means. */
+    NAME_INTERVALS(7),
+
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6);
 

@@ -179,7 +179,6 @@ class DefinitionsInBlocksTest {
             2BP01 / CREATE VIEW v@ AS SELECT * FROM t@; CREATE VIEW w@ AS SELECT * FROM v@; DROP VIEW v@
             42P16 / CREATE VIEW v@ AS SELECT 1 a, 2 b; CREATE OR REPLACE VIEW v@ AS SELECT 1 a
             42P01 / ALTER TABLE t@ RENAME TO u@; SELECT * FROM t@
-            0A000 / ALTER TABLE t@ RENAME TO old@; CREATE TABLE t@ (n int); UPDATE log@ SET n = 1 WHERE id = 1; COMMIT
             """)
     void aRefusedBlockLeavesNothing(String error, String block) throws SQLException {
         loader.refuses(error, named("BEGIN; " + block));
@@ -189,14 +188,70 @@ class DefinitionsInBlocksTest {
         assertThat(seen("SELECT * FROM t@ UNION ALL SELECT * FROM log@")).isEqualTo("1|0 1|0");
     }
 
-    @Test
-    void aViewIsMadeButNotReplacedBesideRowsInAnOlderTable() throws SQLException {
-        String logged = "; UPDATE log@ SET n = n + 1 WHERE id = 1; COMMIT";
-        load("BEGIN; CREATE VIEW v@ AS SELECT n FROM t@" + logged);
+    /** Block n has the name {@code v} mean something whose value is n, and logs n. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            off  / VIEW  / CREATE OR REPLACE VIEW v@ AS SELECT n + # AS n FROM t@
+            100% / VIEW  / CREATE OR REPLACE VIEW v@ AS SELECT n + # AS n FROM t@
+            off  / TABLE / ALTER TABLE v@ RENAME TO old#@; CREATE TABLE v@ AS SELECT # AS n
+            """)
+    void noQuerySeesANameThatABlockHasSwappedBesideTheRowsOfAnother(String sample, String kind, String swap)
+            throws Exception {
+        load("CREATE " + kind + " v@ AS SELECT n FROM t@");
+        TestCluster.shared().createSamples(named("t@"), "100%");
+        TestCluster.shared().createSamples(named("log@"), "100%");
+        var isOver = new AtomicBoolean();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> reader = threads.submit(() -> {
+                other.run("SET minitable.sample = '" + sample + "'");
+                while (!isOver.get()) {
+                    assertThat(seen("SELECT (SELECT max(n) FROM v@) - (SELECT max(n) FROM log@)"))
+                            .isEqualTo("0");
+                }
+                other.run("RESET minitable.sample");
+                return null;
+            });
+            try {
+                for (int n = 1; n <= RELOADS; n++) {
+                    load("BEGIN; " + swap.replace("#", Integer.toString(n))
+                            + "; UPDATE log@ SET n = n + 1 WHERE id = 1; COMMIT");
+                }
+            } finally {
+                isOver.set(true);
+            }
+            reader.get();
+        }
+        assertThat(seen("SELECT n FROM v@")).isEqualTo(Integer.toString(RELOADS));
+    }
 
-        loader.refuses("0A000", named("BEGIN; CREATE OR REPLACE VIEW v@ AS SELECT 5 AS n" + logged));
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            DROP VIEW v@                             / DROP VIEW v@; CREATE VIEW v@ AS SELECT 7 AS n
+            DROP VIEW v@                             / CREATE OR REPLACE VIEW v@ AS SELECT 7 AS n
+            ALTER VIEW v@ RENAME TO w@               / DROP VIEW v@; CREATE TABLE v@ AS SELECT 7 AS n
+            CREATE OR REPLACE VIEW v@ AS SELECT 2 n  / DROP VIEW v@; CREATE VIEW v@ AS SELECT 7 AS n
+            CREATE OR REPLACE VIEW w@ AS SELECT 2 n  / CREATE VIEW w@ AS SELECT 7 AS n
+            DROP VIEW v@ CASCADE                     / CREATE VIEW w@ AS SELECT n FROM v@
+            CREATE VIEW w@ AS SELECT * FROM t@       / ALTER TABLE t@ RENAME n TO m
+            """)
+    void aBlockTouchesNoViewButThoseThatItSaw(String own, String rivals) throws SQLException {
+        load("CREATE VIEW v@ AS SELECT 1 AS n");
+        load("BEGIN; " + own);
+        other.run(named(rivals));
+        String before = relations() + seen("SELECT n FROM v@");
+        loader.refuses("40001", "COMMIT");
+        assertThat(relations() + seen("SELECT n FROM v@")).isEqualTo(before);
+    }
 
-        assertThat(seen("SELECT v.n, log.n FROM v@ v, log@ log")).isEqualTo("0|1");
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE t@ DROP COLUMN n", "DROP TABLE t@"})
+    void aStepThatWouldHarmAHistoryFailsAtOnceAfterAnAlteration(String step) throws SQLException {
+        load("CALL minitable.keep_history('t@', '1%', every => '1 day', keep => '9 days', wait => false)");
+        load("BEGIN; ALTER TABLE t@ ADD COLUMN added text");
+        loader.refuses("2BP01", named(step));
+        load("ROLLBACK");
+        load("BEGIN; ALTER TABLE t@ ADD COLUMN added text; ALTER TABLE t@ DROP COLUMN n CASCADE; COMMIT");
+        load("DROP TABLE t@ CASCADE");
     }
 
     @Test

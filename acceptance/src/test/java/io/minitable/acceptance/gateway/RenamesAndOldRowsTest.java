@@ -1,15 +1,25 @@
 package io.minitable.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.client.TableWrite;
+import io.minitable.client.Write;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.rpc.Futures;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A name is not applied to rows from before it was given. */
+/** A name is applied neither to rows from before it was given, nor to writes after it was taken. */
 class RenamesAndOldRowsTest {
     @Test
     void anEarlierTimestampIsRefusedForJustTheNamesThatAreNewer() throws SQLException {
@@ -112,6 +122,64 @@ class RenamesAndOldRowsTest {
             assertThat(Sql.fails("72000", () -> block.rows("SELECT count(*) FROM filled"))
                             .getMessage())
                     .contains("was renamed");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            view_replaced | CREATE OR REPLACE VIEW %_v AS SELECT -id AS id FROM %
+            view_remade   | DROP VIEW %_v; CREATE VIEW %_v AS SELECT -id AS id FROM %
+            view_swapped  | DROP VIEW %_v; ALTER VIEW %_other RENAME TO %_v
+            """)
+    void aViewIsNotReadAtATimestampAtWhichItsNameMeantAnother(String table, String change) throws SQLException {
+        String read = "SELECT sum(id) FROM " + table + "_v";
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE " + table + " (id integer PRIMARY KEY)");
+            sql.run("CREATE VIEW %_v AS SELECT id FROM %; CREATE VIEW %_other AS SELECT -id AS id FROM %"
+                    .replace("%", table));
+            String written = sql.rows("INSERT INTO " + table + " VALUES (1) RETURNING _commit_ts");
+            sql.run("SET minitable.read_at = " + written);
+            assertThat(sql.rows(read)).isEqualTo("1");
+            TestCluster.shared().execute(change.replace("%", table));
+            sql.refuses("55000", read);
+        }
+    }
+
+    @Test
+    void aSnapshotIsNotReadThroughANameThatIsYoungerThanIt() throws SQLException {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE TABLE half_filled (id integer PRIMARY KEY)");
+        try (Sql block = Sql.connect(0)) {
+            block.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM half_filled");
+            cluster.execute("INSERT INTO half_filled VALUES (1)", "ALTER TABLE half_filled RENAME TO wholly_filled");
+            block.refuses("40001", "SELECT count(*) FROM wholly_filled");
+        }
+    }
+
+    @Test
+    void aJavaClientWritesNoMoreUnderAnOldName() throws SQLException {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE TABLE rotating (id integer PRIMARY KEY)");
+        try (MinitableClient client = cluster.client()) {
+            Table old = client.table("rotating");
+            Futures.await(old.put(List.of(1)));
+            cluster.execute("ALTER TABLE rotating RENAME TO rotated");
+
+            Write second = Write.put(old.key(2), old.schema().valueOf(List.of(2)));
+            for (CompletableFuture<?> write :
+                    List.of(old.write(second), client.commit(List.of(new TableWrite(old, second))))) {
+                assertThatThrownBy(() -> Futures.await(write))
+                        .isInstanceOfSatisfying(
+                                MinitableException.class,
+                                refusal -> assertThat(refusal.state()).isEqualTo(SqlState.UNDEFINED_TABLE));
+            }
+            Futures.await(client.table("rotated").put(List.of(3)));
+        }
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("INSERT INTO rotated VALUES (4)");
+            assertThat(sql.rows("SELECT id FROM rotated ORDER BY id")).isEqualTo("1 3 4");
+            sql.run("TRUNCATE rotated");
+            assertThat(sql.rows("INSERT INTO rotated VALUES (5) RETURNING id")).isEqualTo("5");
         }
     }
 }

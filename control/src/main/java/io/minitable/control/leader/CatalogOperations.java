@@ -115,17 +115,15 @@ final class CatalogOperations {
                     requestId,
                     change,
                     fencedAt -> commit(command.setProposedMicros(
-                            // No watermark has passed the clock, so the names' watermarks do not go back.
-                            Math.max(
-                                    change.getBlock().getDecision().getCommitTimestamp(),
-                                    Math.max(fencedAt, time.nowMicros()) + 1))));
+                            Math.max(change.getBlock().getDecision().getCommitTimestamp(), timeAfter(fencedAt)))));
         }
-        if (Fences.erases(change)) {
+        if (Fences.areNeededBy(change)) {
             // The command names its table, and by its turn in the log the name must still mean the one that was fenced.
             if (undecidedNamings > 0) {
                 throw term.tryAgain();
             }
-            return fences.behindFences(requestId, change, _ -> commit(command));
+            return fences.behindFences(
+                    requestId, change, fencedAt -> commit(command.setProposedMicros(timeAfter(fencedAt))));
         }
         if (!change.hasCreateTable()) {
             return commit(command);
@@ -141,6 +139,11 @@ final class CatalogOperations {
                 place(change.getCreateTable(), command).thenCompose(this::commit);
         placing.add(requestId);
         return created.whenComplete((_, _) -> placing.remove(requestId));
+    }
+
+    /** No watermark has passed the clock, so the names' watermarks do not go back. */
+    private long timeAfter(long fencedAt) {
+        return Math.max(fencedAt, time.nowMicros()) + 1;
     }
 
     /** Takes the slow steps of {@link #begin} for a block, before its parts are held. */

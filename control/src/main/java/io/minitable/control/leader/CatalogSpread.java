@@ -118,6 +118,13 @@ final class CatalogSpread {
         return hasSpread(version, gatewaysBehind(version));
     }
 
+    /** As {@link #hasSpread}, for those who do not go by the answer to the change, such as a lone gateway's other sessions. */
+    boolean isOnEveryGateway(long version) {
+        return hasSpread(version)
+                && present(NodeRole.GATEWAY, id -> nodes.isUp(id) && nodes.catalogVersion(id) < version)
+                        .isEmpty();
+    }
+
     private boolean hasSpread(long version, List<NodeRef> behind) {
         if (version <= spreadVersion) {
             return true;

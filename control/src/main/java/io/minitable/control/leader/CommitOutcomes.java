@@ -13,9 +13,12 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DecidedCommit;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletDescriptor;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.TabletMethods;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +29,19 @@ import java.util.concurrent.CompletableFuture;
  * Sees the {@linkplain DecidedCommits commits that the controllers decide} through without their gateways. It answers the parts that ask for
  * an outcome, tells every part of a commit as soon as that is logged, and has the outcome forgotten once all have logged it.
  *
+ * <p>The rows of a commit that renames or replaces something are not shown before the gateways have its catalog. So a gateway that reads
+ * them can tell which of its statements' names have ended.
+ *
  * <p>Who has been told is known only to this leader. The next one tells them all again.
  */
 final class CommitOutcomes {
     private static final CommitOutcome FORGOTTEN =
             CommitOutcome.newBuilder().setKind(CommitOutcome.Kind.FORGOTTEN).build();
+
+    private static final Duration SPREAD_POLL = Duration.ofMillis(5);
+
+    /** Longer than a gateway's lease. One that is cut off together with tablet servers must not stop watermarks for good. */
+    private static final Duration SPREAD_PATIENCE = Duration.ofSeconds(5);
 
     private record Part(CommitId commit, CommitKeys keys) {}
 
@@ -38,11 +49,15 @@ final class CommitOutcomes {
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletCommands commands;
+    private final CatalogSpread spread;
+    private final Map<CommitId, CompletableFuture<Void>> spreads = new HashMap<>();
     private final Map<Part, TableSweep> tellings = new LinkedHashMap<>();
     private long toldVersion;
     private boolean isForgetting;
+    private boolean isClosed;
 
-    CommitOutcomes(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands) {
+    CommitOutcomes(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands, CatalogSpread spread) {
+        this.spread = spread;
         this.term = term;
         this.nodes = nodes;
         this.tablets = tablets;
@@ -54,20 +69,38 @@ final class CommitOutcomes {
         if (!term.state().accountsFor(request.getCatalogVersion())) {
             throw term.tryAgain();
         }
-        Optional<CommitOutcome> known = outcomeOf(request.getCommit());
-        if (known.isPresent()) {
-            return CompletableFuture.completedFuture(known.get());
+        if (DecidedCommits.find(term.state().catalog(), request.getCommit()).isPresent()) {
+            return outcomeOf(request.getCommit());
         }
         if (mayHaveForgotten()) {
             throw term.tryAgain();
         }
         return term.log()
                 .propose(ControlCommand.newBuilder().setAbortCommit(request))
-                .thenApply(_ -> outcomeOf(request.getCommit()).orElse(FORGOTTEN));
+                .thenCompose(_ -> outcomeOf(request.getCommit()));
     }
 
-    private Optional<CommitOutcome> outcomeOf(CommitId id) {
-        return DecidedCommits.find(term.state().catalog(), id).map(DecidedCommits::outcomeOf);
+    private CompletableFuture<CommitOutcome> outcomeOf(CommitId id) {
+        return DecidedCommits.find(term.state().catalog(), id)
+                .map(decided -> spreadOf(decided).thenApply(_ -> DecidedCommits.outcomeOf(decided)))
+                .orElseGet(() -> CompletableFuture.completedFuture(FORGOTTEN));
+    }
+
+    /** Completes once the commit's rows may be shown. */
+    private CompletableFuture<Void> spreadOf(DecidedCommit decided) {
+        return decided.getShownFromVersion() == 0
+                ? Futures.done()
+                : spreads.computeIfAbsent(
+                        decided.getId(), _ -> awaitSpread(decided.getShownFromVersion(), term.nowNanos()));
+    }
+
+    private CompletableFuture<Void> awaitSpread(long version, long sinceNanos) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(term.tryAgain());
+        }
+        return spread.isOnEveryGateway(version) || term.nowNanos() - sinceNanos > SPREAD_PATIENCE.toNanos()
+                ? Futures.done()
+                : term.environment().loop().after(SPREAD_POLL).thenCompose(_ -> awaitSpread(version, sinceNanos));
     }
 
     /** Controllers that have gone back in time may yet be reminded of a commit that other parts have applied. */
@@ -85,6 +118,7 @@ final class CommitOutcomes {
         toldVersion = catalog.version();
         Map<Part, TableSweep> earlier = new LinkedHashMap<>(tellings);
         tellings.clear();
+        spreads.keySet().removeIf(id -> DecidedCommits.find(catalog, id).isEmpty());
         for (DecidedCommit decided : catalog.state().getCommitsList()) {
             for (CommitKeys keys : decided.getPartsList()) {
                 if (catalog.table(keys.getTableId()).isPresent()) {
@@ -102,7 +136,11 @@ final class CommitOutcomes {
                 .setCommit(decided.getId())
                 .setTell(DecidedCommits.outcomeOf(decided))
                 .build();
-        return new TableSweep(term, keys.getTableId(), Messages.range(keys.getKeys()), tablet -> tell(tablet, step));
+        return new TableSweep(
+                term,
+                keys.getTableId(),
+                Messages.range(keys.getKeys()),
+                tablet -> spreadOf(decided).thenCompose(_ -> tell(tablet, step)));
     }
 
     private CompletableFuture<Optional<TabletDescriptor>> tell(TabletDescriptor tablet, CommitStep step) {
@@ -148,6 +186,7 @@ final class CommitOutcomes {
     }
 
     void close() {
+        isClosed = true;
         tellings.values().forEach(sweep -> sweep.done().cancel(false));
     }
 }

@@ -3,8 +3,10 @@ package io.minitable.control.leader;
 import io.minitable.control.state.BlockChanges;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
+import io.minitable.core.Gate;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.FenceIds;
@@ -31,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * Stops a table's writes before a command that erases them is proposed. Such a command can lie in the log undecided for as long as the
  * controllers have no majority, while writes need no controllers. Without a fence, its commit would erase all that was written meanwhile.
  *
- * <p>The fences of a block stop reads too, and its commit gets a timestamp above theirs. So nobody reads an old table beside the block's rows.
+ * <p>A table that is renamed is fenced too. The entry that lifts the fence logs the rename, so nothing commits under the old name afterwards.
+ *
+ * <p>A command gets a timestamp above its fences'. Those of the tables that a block erases stop reads too, so nobody reads an old table beside
+ * the block's rows.
  *
  * <p>Fences are not in the controllers' log, since a command is proposed only by the leadership that raised its fence. A later leader
  * has either applied that command or never will, so it needs none of the earlier fences, and says so when their tablets ask.
@@ -40,7 +45,8 @@ final class Fences {
     /** After so long without a tablet's answer, the command fails. */
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-    private record Purpose(long tableId, boolean stopsReads) {}
+    /** @param spared the commit whose own parts stay */
+    private record Purpose(long tableId, boolean stopsReads, Optional<CommitId> spared) {}
 
     private final Term term;
     private final TabletTracker tablets;
@@ -54,13 +60,14 @@ final class Fences {
         this.commands = commands;
     }
 
-    /** Whether the change makes rows or cells unreadable. */
-    static boolean erases(CatalogChange change) {
-        return !erasedTable(change).isEmpty();
+    /** Whether the change makes rows or cells unreadable, or may take a table's name. */
+    static boolean areNeededBy(CatalogChange change) {
+        return !fencedName(change).isEmpty();
     }
 
-    private static String erasedTable(CatalogChange change) {
+    private static String fencedName(CatalogChange change) {
         return switch (change.getChangeCase()) {
+            case RENAME -> BlockChanges.renamedName(change);
             case TRUNCATE_TABLE -> change.getTruncateTable();
             case DROP_TABLE -> change.getDropTable();
             case DROP_TABLE_AND_VIEWS -> change.getDropTableAndViews();
@@ -84,20 +91,17 @@ final class Fences {
     /**
      * Proposes the change if it can erase no later write. Otherwise it goes on fencing, and the caller repeats its request.
      *
-     * @param propose is given, for a block, a time after which its old tables have been neither written nor read
+     * @param propose is given a time after which the tables have not been written, nor those read that a block erases
      */
     CompletableFuture<Operation> behindFences(
             long requestId, CatalogChange change, LongFunction<CompletableFuture<Operation>> propose) {
         long waiterId = waiterOf(requestId, change);
         review();
-        Catalog catalog = term.state().catalog();
-        Stream<Catalog.Table> erased = change.hasBlock()
-                ? change.getBlock().getErasedIdsList().stream().flatMap(id -> catalog.table(id).stream())
-                : catalog.table(erasedTable(change)).stream();
-        List<Fence> needed = erased.flatMap(listed ->
-                        term.directory().table(listed.id()).filter(placed -> mayBeInUse(listed, placed)).stream())
-                .map(table -> standing.computeIfAbsent(
-                        new Purpose(table.id(), change.hasBlock()), purpose -> new Fence(purpose, table)))
+        List<Fence> needed = purposesOf(change)
+                .flatMap(purpose -> term.state().catalog().table(purpose.tableId()).stream()
+                        .flatMap(listed -> term.directory().table(listed.id()).stream()
+                                .filter(placed -> mayBeInUse(listed, placed)))
+                        .map(placed -> standing.computeIfAbsent(purpose, _ -> new Fence(purpose, placed))))
                 .toList();
         needed.forEach(fence -> fence.askedNanos.put(waiterId, term.nowNanos()));
         if (!needed.stream().allMatch(Fence::stands)) {
@@ -119,6 +123,25 @@ final class Fences {
         return propose.apply(
                         needed.stream().mapToLong(fence -> fence.fencedAt).max().orElse(0))
                 .whenComplete((_, _) -> needed.forEach(fence -> fence.proposals--));
+    }
+
+    private Stream<Purpose> purposesOf(CatalogChange change) {
+        Catalog catalog = term.state().catalog();
+        if (!change.hasBlock()) {
+            return catalog.table(fencedName(change)).stream()
+                    .map(table -> new Purpose(table.id(), false, Optional.empty()));
+        }
+        BlockChange block = change.getBlock();
+        Optional<CommitId> spared = Optional.of(block.getCommit())
+                .filter(_ -> block.hasCommit() && Gate.NAME_INTERVALS.isOpenAt(catalog.clusterVersion()));
+        Stream<Purpose> ofRenamed = block.getStepsList().stream()
+                // A fence that does not spare the block would drop its own rows in that table.
+                .filter(_ -> spared.isPresent() || !block.hasCommit())
+                .flatMap(step -> catalog.table(BlockChanges.renamedName(step)).stream())
+                .filter(table -> !block.getErasedIdsList().contains(table.id()))
+                .map(table -> new Purpose(table.id(), false, spared));
+        return Stream.concat(block.getErasedIdsList().stream().map(id -> new Purpose(id, true, spared)), ofRenamed)
+                .distinct();
     }
 
     /** A table that has not started, or is still being restored, may have gone into service in a history that is forgotten. */
@@ -214,7 +237,7 @@ final class Fences {
         /** The commands that are in the log, and not applied yet. */
         int proposals;
 
-        /** The highest time at which a tablet has raised it, if it stops reads. */
+        /** The highest time at which a tablet has raised it. */
         long fencedAt;
 
         /** Likewise, the highest at which a row has changed. */
@@ -252,13 +275,13 @@ final class Fences {
         }
 
         private CompletableFuture<Optional<TabletDescriptor>> raiseAt(TabletDescriptor tablet) {
-            FenceTabletRequest request = FenceTabletRequest.newBuilder()
+            FenceTabletRequest.Builder request = FenceTabletRequest.newBuilder()
                     .setTabletId(tablet.getTabletId())
                     .setFenceId(id)
-                    .setStopsReads(purpose.stopsReads())
-                    .build();
+                    .setStopsReads(purpose.stopsReads());
+            purpose.spared().ifPresent(request::setSparedCommit);
             return tablets.leader(tablet)
-                    .map(leader -> commands.ask(leader, TabletAdminMethods.FENCE, request))
+                    .map(leader -> commands.ask(leader, TabletAdminMethods.FENCE, request.build()))
                     .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
                     .thenApply(answer -> answer.filter(TabletAdminResponse::hasTablet)
                             .map(fenced -> {

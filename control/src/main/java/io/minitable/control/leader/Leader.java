@@ -50,6 +50,7 @@ import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Versions;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -139,7 +140,7 @@ public final class Leader {
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         fences = new Fences(term, tablets, commands);
-        outcomes = new CommitOutcomes(term, nodes, tablets, commands);
+        outcomes = new CommitOutcomes(term, nodes, tablets, commands, spread);
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread, fences);
         placementOperations = new PlacementOperations(term, risks, nodes, tablets, changes, merges);
         drains = new Drains(term, nodes, tablets, commands);
@@ -364,18 +365,20 @@ public final class Leader {
                         answer.toBuilder().setOtherNodes(rosters.forClients()).build());
     }
 
+    /** A client writes to a table as soon as it is told of it, and so is told only once the table's start has come. */
     public CompletableFuture<DescribeTableResponse> describeTable(DescribeTableRequest request) {
-        return term.log()
-                .barrier()
-                .thenApply(_ -> DescribeTableResponse.newBuilder()
-                        .setTable(term.state()
-                                .catalog()
-                                .requireTable(request.getName())
-                                .requireNoHistory()
-                                .descriptor())
-                        .setClusterVersion(
-                                term.state().catalog().clusterVersion().number())
-                        .build());
+        return term.log().barrier().thenCompose(_ -> {
+            Catalog catalog = term.state().catalog();
+            Catalog.Table table = catalog.requireTable(request.getName()).requireNoHistory();
+            DescribeTableResponse response = DescribeTableResponse.newBuilder()
+                    .setTable(table.descriptor())
+                    .setClusterVersion(catalog.clusterVersion().number())
+                    .build();
+            Duration ahead = Duration.of(table.startMicros() - time.nowMicros(), ChronoUnit.MICROS);
+            return ahead.isPositive()
+                    ? term.environment().loop().after(ahead).thenApply(_ -> response)
+                    : CompletableFuture.completedFuture(response);
+        });
     }
 
     public CompletableFuture<LocateResponse> locate(LocateRequest request) {

@@ -41,19 +41,20 @@ final class Alterations {
         store.requireFreeName(request.getNewName());
         if (table != null) {
             directory.rename(table.getId(), request.getNewName());
-            put(table.toBuilder().setName(request.getNewName()).setRenamedMicros(nowMicros));
+            put(new NameStarts(store).renamed(table, request.getNewName(), nowMicros));
         }
-        views.rename(request.getName(), request.getNewName());
+        views.rename(request.getName(), request.getNewName(), nowMicros);
         new HistoryChanges(store).renameSource(request.getName(), request.getNewName());
     }
 
     void addColumn(AddColumn request) {
         Catalog.Table table = store.catalog().requireTable(request.getTable());
         store.requireRoomIn(table.descriptor(), request);
-        alter(table, table.schema().withColumn(Messages.column(request.getColumn())), List.of(), 0);
+        alter(table, table.schema().withColumn(Messages.column(request.getColumn())), List.of(), 0, false);
     }
 
-    void alter(AlterTable request, long nowMicros) {
+    /** @param hasRows whether rows are committed with it, before which its new columns are not to be seen */
+    void alter(AlterTable request, long nowMicros, boolean hasRows) {
         Catalog.Table table = store.catalog().requireTable(request.getTable());
         TableDescriptor altered = table.descriptor();
         if ((request.getTableId() != 0 && request.getTableId() != table.id())
@@ -76,7 +77,8 @@ final class Alterations {
                 new Catalog.Table(altered, table.schema()),
                 Messages.schema(request.getAfter()),
                 request.getCascadingColumnsList(),
-                nowMicros);
+                nowMicros,
+                hasRows);
     }
 
     /** Its table may have been renamed or truncated since. */
@@ -98,7 +100,8 @@ final class Alterations {
                         .toList());
     }
 
-    private void alter(Catalog.Table table, TableSchema after, List<Integer> cascading, long nowMicros) {
+    private void alter(
+            Catalog.Table table, TableSchema after, List<Integer> cascading, long nowMicros, boolean hasRows) {
         SchemaDescriptor before = table.descriptor().getSchema();
         SchemaDescriptor.Builder schema = Messages.of(after).toBuilder();
         if (schema.getColumnsCount() < before.getColumnsCount()
@@ -137,7 +140,9 @@ final class Alterations {
             }
         }
         for (int added = before.getColumnsCount(); added < schema.getColumnsCount(); added++) {
-            long freeMicros = nameFreeMicros(schema, added, altered.getColumnsRenamedMicrosMap(), nowMicros);
+            long freeMicros = hasRows
+                    ? nowMicros
+                    : nameFreeMicros(schema, added, altered.getColumnsRenamedMicrosMap(), nowMicros);
             if (nowMicros != 0 && freeMicros != 0) {
                 altered.putColumnsRenamedMicros(added, freeMicros);
             }

@@ -1,5 +1,7 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Gate;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.BlockChange;
@@ -8,8 +10,11 @@ import io.minitable.protocol.CatalogChangeOrBuilder;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.DecidedCommit;
+import io.minitable.protocol.MeantViews;
 import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
+import io.minitable.rpc.cluster.Views;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -65,9 +70,34 @@ public final class BlockChanges {
     /** Fails with 40001 if a table is no longer as the block saw it, and with 57014 if its commit has been aborted. */
     public static void requireOpen(BlockChange block, Catalog catalog) {
         block.getMeantTablesList().forEach(meant -> CatalogChanges.requireUnchanged(meant, catalog));
+        requireUnchanged(block.getMeantViews(), catalog.views());
         if (block.hasCommit()) {
             DecidedCommits.requireUndecided(catalog, block.getCommit());
         }
+    }
+
+    private static void requireUnchanged(MeantViews meant, Views views) {
+        for (MeantViews.View view : meant.getViewsList()) {
+            if (!views.has(view)) {
+                throw anotherSessions(view);
+            }
+        }
+    }
+
+    /** Fails with 40001 unless the views that a block means are there before its steps, and those end no other. */
+    public static void requireEndsOnly(MeantViews meant, Views before, Views after) {
+        requireUnchanged(meant, before);
+        for (MeantViews.View ended : before.endedIn(after)) {
+            if (!meant.getViewsList().contains(ended)) {
+                throw anotherSessions(ended);
+            }
+        }
+    }
+
+    private static MinitableException anotherSessions(MeantViews.View view) {
+        return SqlState.SERIALIZATION_FAILURE.error(
+                "view \"" + view.getName() + "\" was made, renamed, replaced or dropped meanwhile",
+                "Run the transaction again.");
     }
 
     /** Returns the commit's timestamp. */
@@ -78,16 +108,41 @@ public final class BlockChanges {
                 ? Optional.of(commits.checked(block.getCommit(), block.getDecision(), command.getProposedMicros()))
                 : Optional.empty();
         trySteps(command);
+        Catalog before = store.catalog();
         takeSteps(command, store, directory);
-        decided.ifPresent(commits::add);
+        long shownFrom = leavesOldMeanings(block, before) ? store.catalog().version() : 0;
+        decided.ifPresent(commit ->
+                commits.add(commit.toBuilder().setShownFromVersion(shownFrom).build()));
         return command.getProposedMicros();
+    }
+
+    /** Whether a gateway with the earlier catalog could still read by a name that the block has ended. An erased table's tablets refuse that. */
+    private boolean leavesOldMeanings(BlockChange block, Catalog before) {
+        return Gate.NAME_INTERVALS.isOpenAt(before.clusterVersion())
+                && (!before.views().endedIn(store.catalog().views()).isEmpty()
+                        || block.getStepsList().stream()
+                                .anyMatch(step -> step.getAlterTable().getTableId() != 0
+                                        || !renamedName(step).isEmpty()));
+    }
+
+    /** The name that the step takes from a table or a view which other sessions can see, or an empty one. */
+    public static String renamedName(CatalogChange step) {
+        String name = step.getRename().getName();
+        return TemporaryName.is(name) ? "" : name;
     }
 
     /** Fails as the steps would, or if they would erase a table that the leader has not fenced. */
     private void trySteps(ControlCommand.ChangeCatalog command) {
         CatalogStore trial = CatalogStore.forTrial(store.catalog(), store.peekNextId());
         takeSteps(command, trial, withoutTablets(store.catalog()));
-        Set<Long> fenced = Set.copyOf(command.getChange().getBlock().getErasedIdsList());
+        BlockChange block = command.getChange().getBlock();
+        if (block.hasMeantViews()) {
+            requireEndsOnly(
+                    block.getMeantViews(),
+                    store.catalog().views(),
+                    trial.catalog().views());
+        }
+        Set<Long> fenced = Set.copyOf(block.getErasedIdsList());
         for (Catalog.Table table : store.catalog().tables()) {
             boolean losesData = trial.catalog().table(table.id()).isEmpty()
                     || stepsOf(command.getChange()).stream()
@@ -101,11 +156,12 @@ public final class BlockChanges {
         }
     }
 
-    /** Fails as the step would in this catalog, for an admin. So a block's statement can fail at once, and not only at its commit. */
-    public static void check(CatalogChange step, Catalog catalog) {
+    /** Fails as the step would in this catalog, for an admin. So a block's statement can fail at once, and not only at its commit. Returns the catalog that it would leave. */
+    public static Catalog check(CatalogChange step, Catalog catalog) {
         CatalogStore trial = CatalogStore.forTrial(catalog, catalog.state().getNextId());
         long _ = new CatalogChanges(trial, withoutTablets(catalog))
                 .apply(ControlCommand.ChangeCatalog.newBuilder().setChange(step).build());
+        return trial.catalog();
     }
 
     private static TabletDirectory withoutTablets(Catalog catalog) {
@@ -124,13 +180,16 @@ public final class BlockChanges {
             if (block.getChange().hasIssuer()) {
                 issued.setIssuer(block.getChange().getIssuer());
             }
-            long id = changes.apply(block.toBuilder().setChange(issued).build());
-            if (step.hasTruncateTable()) {
-                // An earlier watermark lacks the block's rows in other tables, so it must not be read with this one
-                // empty.
-                store.put(store.catalog().table(id).orElseThrow().descriptor().toBuilder()
-                        .setRenamedMicros(block.getProposedMicros())
-                        .build());
+            try {
+                long _ = changes.apply(
+                        block.toBuilder().setChange(issued).build(),
+                        block.getChange().getBlock().hasCommit());
+            } catch (MinitableException refusal) {
+                // A source of the view has other columns than when its statement ran.
+                throw step.hasCreateView() && refusal.is(SqlState.NOT_IN_PREREQUISITE_STATE)
+                        ? SqlState.SERIALIZATION_FAILURE.error(
+                                String.valueOf(refusal.getMessage()), "Run the transaction again.")
+                        : refusal;
             }
         }
     }

@@ -51,6 +51,11 @@ final class CatalogChanges {
 
     /** Returns the table generation that was made or dropped, or 0. */
     long apply(ControlCommand.ChangeCatalog command) {
+        return apply(command, false);
+    }
+
+    /** @param hasRows whether it is a step of a block that commits rows too */
+    long apply(ControlCommand.ChangeCatalog command, boolean hasRows) {
         CatalogChange change = command.getChange();
         if (change.hasIssuer()) {
             roles.requireEntitled(change.getIssuer());
@@ -78,7 +83,7 @@ final class CatalogChanges {
             case TRUNCATE_TABLE -> {
                 TableDescriptor table = table(change.getTruncateTable());
                 return change.getSuccessorId() == 0
-                        ? generations.truncate(table, command.getSealFully())
+                        ? generations.truncate(table, command)
                         : generations.replace(table, command);
             }
             case CREATE_LIKE -> {
@@ -88,10 +93,10 @@ final class CatalogChanges {
                         change.getMeantTable().getId());
             }
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
-            case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros());
+            case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros(), hasRows);
             case END_KEY_CHECK -> alterations.endKeyCheck(change.getEndKeyCheck());
             case RENAME -> alterations.rename(change.getRename(), command.getProposedMicros());
-            case CREATE_VIEW -> views.create(change.getCreateView(), ownerOf(change));
+            case CREATE_VIEW -> views.create(change.getCreateView(), ownerOf(change), command.getProposedMicros());
             case DROP_VIEWS -> views.drop(change.getDropViews());
             case CREATE_SAMPLE -> createSample(change.getCreateSample());
             case DROP_SAMPLE -> dropSample(change.getDropSample());
@@ -101,7 +106,8 @@ final class CatalogChanges {
             case EDIT_ROLE -> roles.edit(change.getEditRole());
             case DROP_ROLE -> roles.drop(change.getDropRole());
             case ALTER_SETTINGS -> SettingChanges.apply(change.getAlterSettings(), store);
-            case FINISH_RESTORE -> Restores.finish(change.getFinishRestore(), store, directory);
+            case FINISH_RESTORE ->
+                Restores.finish(change.getFinishRestore(), store, directory, command.getProposedMicros());
             case BLOCK, CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to the catalog");
         }
         return 0;
@@ -187,6 +193,7 @@ final class CatalogChanges {
             // catalog.
             table.setAlteredVersion(store.nextVersion());
         }
+        table = new NameStarts(store).started(table, placement.getProposedMicros());
         store.requireRoomFor(table.build());
 
         TableTablets tablets = directory.add(table.getId(), table.getName(), 0);

@@ -378,11 +378,12 @@ public final class ControlState {
                 catalog.dismissWholly(command.getForgetNodeId());
             }
             case CHANGE_CATALOG -> {
-                if (command.getChangeCatalog().getChange().hasBlock()) {
-                    result.setCommitTimestamp(blocks.apply(command.getChangeCatalog()));
+                ControlCommand.ChangeCatalog dated = new NameStarts(catalog).dated(command.getChangeCatalog());
+                if (dated.getChange().hasBlock()) {
+                    result.setCommitTimestamp(blocks.apply(dated));
                 } else {
-                    requireNoSwap(command.getChangeCatalog().getChange());
-                    result.setId(changes.apply(command.getChangeCatalog()));
+                    requireNoSwap(dated.getChange());
+                    result.setId(changes.apply(dated));
                 }
             }
             case ABORT_COMMIT ->

@@ -331,7 +331,8 @@ final class ForgottenHistory {
         TableDescriptor.Builder table = present.toBuilder();
         if (store.keepsLastChanges()) {
             // No read may reach back across a rename of either history.
-            table.setRenamedMicros(Math.max(present.getRenamedMicros(), remembered.getRenamedMicros()));
+            table.setRenamedMicros(Math.max(present.getRenamedMicros(), remembered.getRenamedMicros()))
+                    .setRenamedVersion(Math.max(present.getRenamedVersion(), remembered.getRenamedVersion()));
             remembered
                     .getColumnsRenamedMicrosMap()
                     .forEach((position, micros) -> table.putColumnsRenamedMicros(

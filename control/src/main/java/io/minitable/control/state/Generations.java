@@ -19,9 +19,9 @@ final class Generations {
         this.directory = directory;
     }
 
-    long truncate(TableDescriptor old, boolean sealFully) {
-        TableDescriptor table = placeLike(old, old.getName(), old.getId());
-        directory.retire(old.getId(), sealFully);
+    long truncate(TableDescriptor old, ControlCommand.ChangeCatalog command) {
+        TableDescriptor table = placeLike(old, old.getName(), old.getId(), command.getProposedMicros());
+        directory.retire(old.getId(), command.getSealFully());
         store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
     }
@@ -30,17 +30,18 @@ final class Generations {
         store.requireFreeName(name);
         store.requireRoomFor(model);
         TableDescriptor table =
-                placeLike(model.toBuilder().setSucceedsId(succeedsId).build(), name, 0);
+                placeLike(model.toBuilder().setSucceedsId(succeedsId).build(), name, 0, 0);
         store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
     }
 
     /** The new generation keeps the old one's boundaries and servers, since it will probably be filled alike. */
-    private TableDescriptor placeLike(TableDescriptor old, String name, long predecessorId) {
+    private TableDescriptor placeLike(TableDescriptor old, String name, long predecessorId, long startMicros) {
         TableDescriptor table = SampleBands.withNewShards(
-                old.toBuilder()
+                new NameStarts(store)
+                        .started(old.toBuilder().setName(name), startMicros)
                         .setId(store.nextId())
-                        .setName(name)
+                        .clearRenamedVersion()
                         .clearAbandonedTabletIds()
                         .clearUnstartedTabletIds()
                         .build(),

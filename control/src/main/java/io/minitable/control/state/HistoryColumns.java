@@ -85,6 +85,8 @@ public final class HistoryColumns {
                         .setUnsampled(true));
         source.getColumnsAddedVersionMap()
                 .forEach((position, version) -> changed.putColumnsAddedVersion(position + 1, version));
+        source.getColumnsRenamedMicrosMap()
+                .forEach((position, start) -> changed.putColumnsRenamedMicros(position + 1, start));
         return changed.build();
     }
 

@@ -78,7 +78,8 @@ public final class Restores {
     }
 
     /** All that can fail comes before the first change, which a failure would not undo. */
-    static void finish(FinishRestore restore, CatalogStore store, TabletDirectory directory) {
+    static void finish(FinishRestore restore, CatalogStore store, TabletDirectory directory, long nowMicros) {
+        var starts = new NameStarts(store);
         CatalogState definitions = restore.getDefinitions();
         requireRoom(store.catalog(), restore);
         relationNames(definitions).forEach(store::requireFreeName);
@@ -89,14 +90,16 @@ public final class Restores {
             tables.add(inPlaceOf(restore.getTableIds(tables.size()), saved, store));
         }
         for (TableDescriptor table : tables) {
-            store.put(SampleBands.rebuilt(table, store::nextId).toBuilder()
+            store.put(starts.started(SampleBands.rebuilt(table, store::nextId).toBuilder(), nowMicros)
                     .setAlteredVersion(store.nextVersion())
                     .build());
             directory.rename(table.getId(), table.getName());
         }
         List<ViewDescriptor> views = new ArrayList<>(store.catalog().views().all());
         for (ViewDescriptor saved : definitions.getViewsList()) {
-            views.add(saved.toBuilder().setOrdinal(store.nextOrdinal()).build());
+            views.add(starts.started(saved.toBuilder(), nowMicros)
+                    .setOrdinal(store.nextOrdinal())
+                    .build());
         }
         store.setViews(views);
         Map<String, SqlRole> roles = new TreeMap<>();

@@ -26,7 +26,7 @@ final class ViewChanges {
     }
 
     /** A view that is replaced keeps its owner. */
-    void create(CreateView request, Optional<Owner> maker) {
+    void create(CreateView request, Optional<Owner> maker, long nowMicros) {
         ViewDescriptor view = request.getView();
         if (request.getAddedSourcesCount() > 0) {
             addSources(view, request.getAddedSourcesList());
@@ -48,8 +48,9 @@ final class ViewChanges {
         store.requireRoomFor(view);
         List<ViewDescriptor> all = new ArrayList<>(views().all());
         old.ifPresent(all::remove);
-        ViewDescriptor.Builder made =
-                view.toBuilder().setOrdinal(old.map(ViewDescriptor::getOrdinal).orElseGet(store::nextOrdinal));
+        ViewDescriptor.Builder made = new NameStarts(store)
+                .started(view.toBuilder(), nowMicros)
+                .setOrdinal(old.map(ViewDescriptor::getOrdinal).orElseGet(store::nextOrdinal));
         old.filter(ViewDescriptor::hasOwner)
                 .map(ViewDescriptor::getOwner)
                 .or(() -> maker)
@@ -142,7 +143,13 @@ final class ViewChanges {
     }
 
     /** Renames the view, if it is one, and has the views over the table or view follow it. */
-    void rename(String name, String newName) {
-        store.setViews(views().afterRename(name, newName).all());
+    void rename(String name, String newName, long nowMicros) {
+        Views renamed = views().afterRename(name, newName);
+        store.setViews(renamed.named(newName)
+                .map(view -> renamed.with(new NameStarts(store)
+                        .started(view.toBuilder(), nowMicros)
+                        .build()))
+                .orElse(renamed)
+                .all());
     }
 }

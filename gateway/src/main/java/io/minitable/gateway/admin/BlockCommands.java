@@ -86,7 +86,7 @@ final class BlockCommands {
                         catalog().requireTable(name).requireNoHistory().name()));
     }
 
-    /** Views that are made over the table later fail the commit, unless some were dropped with it. */
+    /** Views that are made over the table later fail the commit. */
     void drop(String name, boolean ifExists, boolean cascade) {
         if (ifExists && !catalog().hasRelation(name)) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");

@@ -173,7 +173,9 @@ public final class BlockCommit {
             return HeldCommit.commit(
                     context, due.stream().map(HeldCommit.Target::of).toList(), null);
         }
-        requireNoRowsBesideSwap(now);
+        if (!Gate.NAME_INTERVALS.isOpenAt(now.clusterVersion())) {
+            requireNoRowsBesideSwap(now);
+        }
         requireAlterable(now);
         try (var hidden = new HiddenTables(context)) {
             var commit = new DefinitionsCommit(context, definitions, due, hidden);
@@ -185,8 +187,8 @@ public final class BlockCommit {
     }
 
     /**
-     * A table that has only lost its name, and a view that is replaced, go on serving the statements that were bound before. If the name has
-     * a new meaning, those would read the old one beside the block's rows in another table.
+     * Until an upgrade from 0.6 is finished, a table that has only lost its name, and a view that is replaced, go on serving the statements
+     * that were bound before. If the name has a new meaning, those would read the old one beside the block's rows in another table.
      */
     private void requireNoRowsBesideSwap(Catalog now) {
         Catalog after = definitions.applyTo(now);
@@ -209,7 +211,7 @@ public final class BlockCommit {
                         .anyMatch(name -> !TemporaryName.is(name) && after.hasRelation(name))) {
             throw Errors.unsupported(
                     "a block that replaces a view, or a table by renames, and also writes to a table that it has not made or emptied",
-                    "Nothing was written. Commit the rows separately, or drop the old table instead of renaming it.");
+                    "Nothing was written. CALL minitable.finish_upgrade(), or commit the rows separately.");
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.control.BlockCommand;
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.BlockChanges;
+import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.admin.HiddenTables.Hidden;
@@ -15,6 +16,8 @@ import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldCommit;
 import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.MeantTable;
+import io.minitable.protocol.MeantViews;
 import io.minitable.protocol.Rename;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
@@ -77,6 +80,12 @@ final class DefinitionsCommit {
 
     /** Makes the hidden tables. The catalog must have every stored table that a step names, as the block saw it. */
     void prepare(Catalog now) {
+        MeantViews views = definitions.meantViews();
+        BlockChanges.requireEndsOnly(
+                views, now.views(), definitions.applyTo(now).views());
+        if (Gate.NAME_INTERVALS.isOpenAt(now.clusterVersion())) {
+            change.setMeantViews(views);
+        }
         Set<Long> filled =
                 due.stream().map(written -> firstId(written.table().id())).collect(Collectors.toSet());
         Set<Long> passing = passingTables();
@@ -173,7 +182,13 @@ final class DefinitionsCommit {
     private HeldCommit.Target target(Written written) {
         Table.Stored table = written.table();
         if (!HeldDefinitions.isHeld(table.id())) {
-            return HeldCommit.Target.of(written);
+            // The block may know it by a name that it does not have yet.
+            String name = change.getMeantTablesList().stream()
+                    .filter(meant -> meant.getId() == table.id())
+                    .map(MeantTable::getName)
+                    .findFirst()
+                    .orElse(table.name());
+            return new HeldCommit.Target(written, new Table.Stored(name, table.id(), table.schema()));
         }
         if (context.session().isChargedFor(table.name())) {
             context.session().temporaries().charge(written.rows().sizeBytes());

@@ -52,6 +52,8 @@ final class BackupPlanner {
         for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
             long reachedMicros = cluster.clock().lowerBoundMicros();
             Catalog catalog = cancellation.await(cluster.refreshCatalog());
+            cancellation.await(
+                    client.awaitStart(catalog.startMicros(), cluster.clock()).thenApply(_ -> true));
             CatalogState definitions = definitionsOf(catalog);
             BackupPlan.Builder plan = BackupPlan.newBuilder().addAllNotices(leftOut(cancellation));
             plan.getManifestBuilder().setId(backupId).setCatalog(definitions).setTimestamp(reachedMicros);
@@ -117,6 +119,7 @@ final class BackupPlanner {
                         .clearOrdinal()
                         .clearAlteredVersion()
                         .clearRenamedMicros()
+                        .clearRenamedVersion()
                         .clearColumnsRenamedMicros()
                         .clearColumnsAddedVersion()
                         .clearUnsampledChangedMicros()
@@ -150,6 +153,7 @@ final class BackupPlanner {
                 .clearViews()
                 .addAllViews(catalog.views().all().stream()
                         .filter(view -> !TemporaryName.is(view.getName()))
+                        .map(view -> view.toBuilder().clearStartMicros().build())
                         .toList())
                 .build();
     }

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
-/** Resolves the names in one statement. */
+/** Resolves the names in one statement. It waits for one whose start has yet to come. */
 public final class SessionNamespace implements Namespace {
     private final Catalog catalog;
     private final SessionView view;
@@ -77,7 +77,11 @@ public final class SessionNamespace implements Namespace {
         return homeOf(name)
                 .flatMap(schema -> inCatalog(schema, name))
                 .flatMap(inCatalog -> catalogFor(inCatalog).views().named(inCatalog))
-                .filter(found -> !found.hasFunction());
+                .filter(found -> !found.hasFunction())
+                .map(found -> {
+                    view.services().awaitStart(found.getStartMicros(), view.cancellation());
+                    return found;
+                });
     }
 
     /** A temporary view names its session's other temporary relations as the catalog does. No other session can. */
@@ -110,6 +114,7 @@ public final class SessionNamespace implements Namespace {
     private Optional<Table> stored(String inCatalog) {
         String name = view.session().temporaries().nameOf(inCatalog).orElse(inCatalog);
         return catalogFor(inCatalog).table(inCatalog).map(table -> {
+            view.services().awaitStart(table.startMicros(), view.cancellation());
             HeldBlock held = view.session().transaction().held();
             held.definitions().requireUnaltered(table.id(), name);
             TableSchema schema =

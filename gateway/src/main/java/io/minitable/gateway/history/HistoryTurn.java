@@ -69,6 +69,9 @@ final class HistoryTurn {
         Catalog.Table source = tools.cluster.catalog().requireTable(due.getSource());
         var limits = new SourceLimits(tools, source, cancellation);
         limits.awaitScans(Duration.of(due.getEveryMicros() / 4, ChronoUnit.MICROS));
+        cancellation.await(tools.client
+                .awaitStart(source.startMicros(), tools.cluster.clock())
+                .thenApply(_ -> true));
         long since = Math.max(
                 tools.cluster.clock().lowerBoundMicros(), KeptTimes.of(history).latest() + 1);
         ChangeHistory.Finish.Builder finish;

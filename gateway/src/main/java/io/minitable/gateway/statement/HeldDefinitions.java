@@ -1,11 +1,16 @@
 package io.minitable.gateway.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.MapMaker;
 import io.minitable.control.state.BlockChanges;
+import io.minitable.control.state.HistoryColumns;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.MeantViews;
 import io.minitable.protocol.Owner;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.ViewDescriptor;
@@ -13,10 +18,12 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Views;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +41,14 @@ public final class HeldDefinitions {
      *
      * @param tableId that of the table which it drops, truncates, renames or alters, or 0
      * @param made the empty table that it makes, by creation or truncation
+     * @param endedViews the views that it drops, renames or replaces, as the block saw them
      */
-    public record Step(CatalogChange change, long tableId, Optional<TableDescriptor> made, Owner user) {
+    public record Step(
+            CatalogChange change,
+            long tableId,
+            Optional<TableDescriptor> made,
+            List<MeantViews.View> endedViews,
+            Owner user) {
         /** The name of the table or view that it makes or changes. A drop of views has none. */
         public String name() {
             return nameIn(change);
@@ -87,19 +100,21 @@ public final class HeldDefinitions {
         Optional<TableDescriptor> table = seen.table(nameIn(change)).map(Catalog.Table::descriptor);
         Optional<TableDescriptor.Builder> made =
                 table.filter(_ -> change.hasTruncateTable()).map(TableDescriptor::toBuilder);
+        List<MeantViews.View> endedViews = List.of();
         if (change.hasCreateTable()) {
             made = Optional.of(TableDescriptor.newBuilder()
                     .setName(change.getCreateTable().getName())
                     .setSchema(change.getCreateTable().getSchema())
                     .setOwner(user));
         } else if (made.isEmpty()) {
-            BlockChanges.check(change, seen);
+            endedViews = seen.views().endedIn(BlockChanges.check(change, seen).views());
         }
         made.filter(empty -> empty.getOrdinal() == 0).ifPresent(empty -> empty.setOrdinal(ordinalAt(steps.size())));
         steps.add(new Step(
                 change,
                 table.map(TableDescriptor::getId).orElse(0L),
                 made.map(empty -> empty.setId(--lastId).build()),
+                endedViews,
                 user));
     }
 
@@ -112,10 +127,22 @@ public final class HeldDefinitions {
         List<Step> before = List.copyOf(steps);
         steps.replaceAll(step -> now.table(step.name())
                 .filter(_ -> step.change().hasTruncateTable() && !isHeld(step.tableId()))
-                .map(table -> new Step(step.change(), table.id(), step.made(), step.user()))
+                .map(table -> new Step(step.change(), table.id(), step.made(), step.endedViews(), step.user()))
                 .orElse(step));
         applied = null;
         return !steps.equals(before);
+    }
+
+    /** The views from outside the block that it drops, renames or replaces, as it saw them. */
+    public MeantViews meantViews() {
+        MeantViews.Builder meant = MeantViews.newBuilder();
+        // A view keeps its ordinal when it is renamed or replaced.
+        Set<Long> ordinals = new HashSet<>();
+        steps.stream()
+                .flatMap(step -> step.endedViews().stream())
+                .filter(view -> view.getOrdinal() < FIRST_ORDINAL && ordinals.add(view.getOrdinal()))
+                .forEach(meant::addViews);
+        return meant.build();
     }
 
     public List<Step> steps() {
@@ -155,14 +182,25 @@ public final class HeldDefinitions {
                         named.toBuilder()
                                 .setSchema(step.change().getAlterTable().getAfter())
                                 .build());
-                // Its history follows at the commit, and would not fit the columns that later steps are tried on.
-                relinkHistory(tables, step.name(), "");
+                alterHistory(tables, step.name());
             }
             views = viewsAfter(position, views);
         }
         CatalogState.Builder after = before.state().toBuilder().clearTables().clearViews();
         return before.followedBy(
                 after.addAllTables(tables.values()).addAllViews(views.all()).build());
+    }
+
+    private static void alterHistory(Map<String, TableDescriptor> tables, String name) {
+        TableDescriptor source = requireNonNull(tables.get(name));
+        try {
+            tables.replaceAll((_, table) -> table.getHistory().getSource().equals(name)
+                    ? table.toBuilder().setSchema(HistoryColumns.of(source)).build()
+                    : table);
+        } catch (MinitableException _) {
+            // The history was started after the step had been checked, and cannot have those columns.
+            relinkHistory(tables, name, "");
+        }
     }
 
     private static void relinkHistory(Map<String, TableDescriptor> tables, String source, String newSource) {
@@ -216,6 +254,16 @@ public final class HeldDefinitions {
                         .noneMatch(step ->
                                 step.tableId() == tableId && step.change().hasAlterTable()))
                 .findFirst();
+    }
+
+    /** Whether the block has given the name to a table or a view, or has truncated or replaced what has it. */
+    boolean hasNamed(String name) {
+        return !steps.isEmpty() && relationNames().containsKey(name);
+    }
+
+    boolean hasRenamed(long tableId) {
+        return steps.stream()
+                .anyMatch(step -> step.tableId() == tableId && step.change().hasRename());
     }
 
     /** Whether the block has gone on to drop or truncate the table. */

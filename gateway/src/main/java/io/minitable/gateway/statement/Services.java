@@ -4,8 +4,10 @@ import io.minitable.client.MinitableClient;
 import io.minitable.gateway.backup.Backups;
 import io.minitable.gateway.history.HistorySchedule;
 import io.minitable.query.execute.QueryRunner;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.memory.MemoryAccount;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What all the sessions of a gateway share.
@@ -30,4 +32,12 @@ public record Services(
         SlowStatements slowStatements,
         PanelStatistics panels,
         GatewayMeters meters,
-        boolean hasAdminPasswordFile) {}
+        boolean hasAdminPasswordFile) {
+    /** Blocks until the start of a name has come. Writes and pins then lie above it. */
+    public void awaitStart(long micros, Cancellation cancellation) {
+        CompletableFuture<Void> come = client.awaitStart(micros, cluster.clock());
+        if (!come.isDone()) {
+            cancellation.await(come.thenApply(_ -> true));
+        }
+    }
+}

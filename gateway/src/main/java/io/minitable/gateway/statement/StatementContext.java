@@ -49,7 +49,11 @@ public final class StatementContext {
     private final Services services;
     private final SessionState session;
 
-    private final Namespace namespace;
+    private final UsedNames namespace;
+
+    /** The one that the statement is bound in, or a slightly later one. */
+    private final Catalog catalog;
+
     private final Cancellation cancellation;
 
     private boolean repeatable = true;
@@ -66,7 +70,8 @@ public final class StatementContext {
         this.services = services;
         this.session = session;
 
-        this.namespace = namespace;
+        this.namespace = new UsedNames(namespace, session);
+        this.catalog = services.cluster().catalog();
         this.cancellation = cancellation;
     }
 
@@ -258,14 +263,23 @@ public final class StatementContext {
                         () -> SqlState.UNDEFINED_TABLE.error("relation \"" + name + "\" was dropped or truncated"));
     }
 
-    /** The client's way to a table's rows, with the columns that the statement was bound to. The client's timestamps only rise, and so do those of each session. */
+    /**
+     * The client's way to a table's rows, with the columns that the statement was bound to. The client's timestamps only rise, and so do those of each session.
+     * This and its writes fail with 42P01 once another session has renamed the table.
+     */
     public io.minitable.client.Table source(Table.Stored table) {
-        io.minitable.client.Table shared = services.client()
-                .table(new Catalog.Table(
-                        definitionOf(table.id(), table.name())
-                                .requireNoHistory()
-                                .descriptor(),
-                        table.schema()));
+        Catalog.Table now = definitionOf(table.id(), table.name()).requireNoHistory();
+        if (!UsedNames.hasName(now, table.name()) && !held().definitions().hasRenamed(table.id())) {
+            throw SqlState.UNDEFINED_TABLE.error("relation \"" + table.name() + "\" was renamed");
+        }
+        // A kept plan comes here on a thread that must not wait, and so only with the columns whose starts it has
+        // waited for.
+        services.awaitStart(
+                now.schema().equals(table.schema())
+                        ? now.startMicros()
+                        : now.descriptor().getRenamedMicros(),
+                cancellation);
+        io.minitable.client.Table shared = services.client().table(new Catalog.Table(now.descriptor(), table.schema()));
         return session.transaction().sentWrites().own(shared).interruptedBy(cancellation::check);
     }
 
@@ -306,12 +320,20 @@ public final class StatementContext {
 
     private QueryContext queryContext(ReadSettings reads) {
         return new QueryContext(
-                reads,
-                ownPin == null ? session.transaction().pin() : ownPin,
-                ownSnapshot == null && !ignoresSnapshot ? session.transaction().snapshot() : ownSnapshot,
-                session.seenWatermark(),
-                new Requester(session.user(), session.processId()),
-                cancellation);
+                        reads,
+                        ownPin == null ? session.transaction().pin() : ownPin,
+                        ownSnapshot == null && !ignoresSnapshot
+                                ? session.transaction().snapshot()
+                                : ownSnapshot,
+                        session.seenWatermark(),
+                        new Requester(session.user(), session.processId()),
+                        cancellation)
+                .checkedBy(this::requireUnendedNames);
+    }
+
+    /** Whatever was written after a name had ended is shown only once this gateway's catalog has that end. */
+    private void requireUnendedNames() {
+        namespace.requireUnendedIn(services.controllers().currentCatalog(cancellation));
     }
 
     /**
@@ -379,11 +401,32 @@ public final class StatementContext {
     }
 
     private QueryResult startUncounted(BoundQuery query, ReadSettings reads) {
-        LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
+        if (!readsStoredTable(query)) {
+            return services.queries().open(query, queryContext(reads));
+        }
+        QueryStart start = QueryStart.of(query.relation(), catalog, namespace.startOfViews());
+        services.awaitStart(start.micros(), cancellation);
+        QueryContext context = queryContext(start.restrict(reads));
+        if (context.snapshot() != null && reads.readAt().isEmpty()) {
+            start.requireIn(context.snapshot());
+        }
+        QueryResult result;
         try {
-            return services.queries().open(query, queryContext(rename.restrict(reads)));
+            result = services.queries().open(query, context);
         } catch (MinitableException failure) {
-            throw rename.explain(failure);
+            throw start.explain(failure);
+        }
+        try {
+            // A sample that does not reach back so far has said so by now, with its own reason.
+            start.requireReachedBy(reads);
+            // A read of the source checks its names as soon as it is pinned.
+            if (result.watermark().isPresent() && isRepeatable()) {
+                requireUnendedNames();
+            }
+            return result;
+        } catch (RuntimeException failure) {
+            result.close();
+            throw failure;
         }
     }
 

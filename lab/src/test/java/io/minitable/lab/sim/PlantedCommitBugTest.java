@@ -84,7 +84,7 @@ class PlantedCommitBugTest {
                 new Patch("control.state.BlockChanges", "trySteps(command);", ""),
                 Scenario.of(BLOCKS, "aNameThatIsTakenAtTheLastMomentUndoesTheEarlierSteps")),
         AN_EMPTIED_TABLE_BEING_READ_BELOW_ITS_BLOCK(
-                new Patch("control.state.BlockChanges", ".setRenamedMicros(block.getProposedMicros())", ""),
+                new Patch("control.state.Generations", "old.getId(), command.getProposedMicros())", "old.getId(), 0)"),
                 Scenario.of(BLOCKS, "aTableThatABlockEmptiesIsNotReadAtAnEarlierWatermark"));
 
         final Patch patch;

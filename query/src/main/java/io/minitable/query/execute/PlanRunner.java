@@ -151,7 +151,11 @@ final class PlanRunner {
             QueryContext context) {
         ReadSettings settings = context.settings();
         var options = new SourceReader.Options(
-                settings.readAt(), context.snapshot(), settings.allowLargeScans(), context.trace());
+                settings.readAt(),
+                context.snapshot(),
+                settings.allowLargeScans(),
+                context.trace(),
+                context.namesCheck());
         OptionalLong watermark = view == null ? OptionalLong.empty() : OptionalLong.of(view.watermark());
         try (var reading = source.new Reading(plan.allReads(), watermark, options, context.cancellation())) {
             reader.feed(

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pin the same object for all the queries of a {@code REPEATABLE READ} block; null outside one
  * @param snapshot likewise, for the source
+ * @param namesCheck as in {@link io.minitable.query.fetch.SourceReader.Options}
  */
 public record QueryContext(
         ReadSettings settings,
@@ -21,7 +22,8 @@ public record QueryContext(
         SeenWatermark seen,
         Requester requester,
         Cancellation cancellation,
-        Trace trace) {
+        Trace trace,
+        Runnable namesCheck) {
     public QueryContext(
             ReadSettings settings,
             @Nullable WatermarkPin pin,
@@ -29,7 +31,7 @@ public record QueryContext(
             SeenWatermark seen,
             Requester requester,
             Cancellation cancellation) {
-        this(settings, pin, snapshot, seen, requester, cancellation, Trace.NONE);
+        this(settings, pin, snapshot, seen, requester, cancellation, Trace.NONE, () -> {});
     }
 
     /** The watermark that {@code read_at} or the block's first read has fixed. */
@@ -39,22 +41,23 @@ public record QueryContext(
 
     /** With a fixed rate, or none. */
     QueryContext at(@Nullable Rate rate) {
-        return new QueryContext(settings.withSample(rate), pin, snapshot, seen, requester, cancellation, trace);
+        return new QueryContext(
+                settings.withSample(rate), pin, snapshot, seen, requester, cancellation, trace, namesCheck);
     }
 
     public QueryContext with(ReadSettings other) {
-        return new QueryContext(other, pin, snapshot, seen, requester, cancellation, trace);
+        return new QueryContext(other, pin, snapshot, seen, requester, cancellation, trace, namesCheck);
     }
 
     QueryContext trying(Rate rate) {
-        return new QueryContext(settings.trying(rate), pin, snapshot, seen, requester, cancellation, trace);
+        return new QueryContext(settings.trying(rate), pin, snapshot, seen, requester, cancellation, trace, namesCheck);
     }
 
     /** For a query that must not be the one to fix its block's watermark. */
     QueryContext withoutOpenPin() {
         return pin == null || pin.watermark().isPresent()
                 ? this
-                : new QueryContext(settings, null, snapshot, seen, requester, cancellation, trace);
+                : new QueryContext(settings, null, snapshot, seen, requester, cancellation, trace, namesCheck);
     }
 
     /** Makes this the watermark of the block, if there is one. */
@@ -65,11 +68,11 @@ public record QueryContext(
     }
 
     QueryContext cancelledBy(Cancellation other) {
-        return new QueryContext(settings, pin, snapshot, seen, requester, other, trace);
+        return new QueryContext(settings, pin, snapshot, seen, requester, other, trace, namesCheck);
     }
 
     QueryContext readingFrom(BlockSnapshot source) {
-        return new QueryContext(settings, pin, source, seen, requester, cancellation, trace);
+        return new QueryContext(settings, pin, source, seen, requester, cancellation, trace, namesCheck);
     }
 
     /** For a look at the source as it is now, which must not begin a block's snapshot. */
@@ -78,6 +81,10 @@ public record QueryContext(
     }
 
     public QueryContext tracedBy(Trace listener) {
-        return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, listener);
+        return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, listener, namesCheck);
+    }
+
+    public QueryContext checkedBy(Runnable check) {
+        return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, trace, check);
     }
 }

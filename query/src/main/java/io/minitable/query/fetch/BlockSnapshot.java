@@ -4,13 +4,9 @@ import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * The source as one {@code REPEATABLE READ} block sees it. The block's first read of the source pins the other tables
@@ -19,13 +15,11 @@ import java.util.stream.Stream;
  * <p>A write with subqueries has one too, which {@link SourceReader#pin} fills with just the keys that they read.
  */
 public final class BlockSnapshot implements AutoCloseable {
-    /** A table that the block may never read holds it up for no longer than this. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
-
     /** All at the first one's timestamp. */
     private final List<Snapshot> parts = new ArrayList<>();
 
     private final boolean isOfStatement;
+    private boolean isChecked;
 
     public BlockSnapshot() {
         this.isOfStatement = false;
@@ -56,24 +50,17 @@ public final class BlockSnapshot implements AutoCloseable {
     }
 
     void begin(Snapshots snapshots, List<Table> named, Supplier<List<Table>> others, Cancellation cancellation) {
-        if (hasBegun()) {
-            return;
-        }
-        Cancellation impatient = new Cancellation();
-        Runnable giveUp = () -> impatient.cancel(SqlState.UNAVAILABLE.error("some table is slow to answer"));
-        CompletableFuture.delayedExecutor(PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
-                .execute(giveUp);
-        List<Snapshots.Wanted> all = whole(Stream.concat(named.stream(), others.get().stream()));
-        try {
-            parts.add(cancellation.interruptibly(giveUp, () -> snapshots.take(all, impatient)));
-        } catch (MinitableException _) {
-            cancellation.check();
-            parts.add(snapshots.take(whole(named.stream()), cancellation));
+        if (!hasBegun()) {
+            parts.add(snapshots.takeWhole(named, others.get(), cancellation));
         }
     }
 
-    private static List<Snapshots.Wanted> whole(Stream<Table> tables) {
-        return tables.map(Snapshots.Wanted::whole).toList();
+    /** Runs the check unless one has passed since it began. Names that end later still hold for its timestamp. */
+    void checkOnce(Runnable namesCheck) {
+        if (!isChecked) {
+            namesCheck.run();
+            isChecked = true;
+        }
     }
 
     Snapshot of(Snapshots snapshots, Snapshots.Wanted keys, Cancellation cancellation) {
@@ -84,7 +71,8 @@ public final class BlockSnapshot implements AutoCloseable {
             }
         }
         try {
-            parts.add(snapshots.takeAt(parts.getFirst().timestamp(), whole(Stream.of(table)), cancellation));
+            parts.add(snapshots.takeAt(
+                    parts.getFirst().timestamp(), List.of(Snapshots.Wanted.whole(table)), cancellation));
             return parts.getLast();
         } catch (MinitableException failure) {
             throw failure.is(SqlState.NOT_IN_PREREQUISITE_STATE)

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One attempt at a snapshot. Every tablet first holds its state and tells its time. No acknowledged write is above the
- * highest of those times, and every tablet is then fixed at it. No clock takes part, and no write waits.
+ * highest of those times, and every tablet is then fixed at it, or at the start of a name if that is later. No write waits.
  */
 final class Pinning {
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
@@ -39,6 +39,7 @@ final class Pinning {
     private final Leases.Lease lease;
     private final Cancellation cancellation;
     private final long yieldNanos;
+    private final ExtraTables extras;
     private final Map<Long, Held> held = new LinkedHashMap<>();
     private final Map<Long, KeyRangeMap<Long>> coveredByTable = new HashMap<>();
 
@@ -53,7 +54,8 @@ final class Pinning {
     private record Unfixed(Table table, KeyRange range) {}
 
     /** @param patience for how long it holds some tablets while a server has no room for the others */
-    Pinning(Leases.Lease lease, Duration patience, Cancellation cancellation) {
+    Pinning(Leases.Lease lease, Duration patience, ExtraTables extras, Cancellation cancellation) {
+        this.extras = extras;
         this.yieldNanos = System.nanoTime() + patience.toNanos();
         this.lease = lease;
         this.cancellation = cancellation;
@@ -76,10 +78,14 @@ final class Pinning {
             }
             targets = uncovered(wanted, round);
         }
-        long now = held.values().stream()
+        long latest = held.values().stream()
                 .mapToLong(tablet -> tablet.answer().getAt())
                 .max()
                 .orElseThrow();
+        long now = Math.max(latest, wanted.getFirst().table().latestStart());
+        if (inOneStep && now > latest) {
+            return Optional.empty();
+        }
         at.ifPresent(timestamp -> requireReadable(timestamp, now));
         long timestamp = at.orElse(now);
         return inOneStep || fix(timestamp) ? Optional.of(new Snapshot(lease, timestamp, answers())) : Optional.empty();
@@ -90,6 +96,9 @@ final class Pinning {
         Map<Long, KeyRangeMap<Boolean>> gapsByTable = new LinkedHashMap<>();
         Map<Long, Table> tables = new HashMap<>();
         for (Snapshots.Wanted each : wanted) {
+            if (extras.isLeftOut(each.table())) {
+                continue;
+            }
             tables.put(each.table().id(), each.table());
             KeyRangeMap<Boolean> gaps = gapsByTable.computeIfAbsent(each.table().id(), _ -> new KeyRangeMap<>());
             each.ranges().forEach(range -> covered(each.table()).gaps(range).forEach(gap -> gaps.put(gap, true)));
@@ -116,11 +125,14 @@ final class Pinning {
     private boolean hold(List<Target> targets, PinStep.Builder step) {
         List<PinResponse> answers = commit(targets, step);
         for (int i = 0; i < answers.size(); i++) {
-            if (!answers.get(i).hasTablet()) {
+            Table table = targets.get(i).table();
+            if (extras.isLeftOut(table)) {
+                continue;
+            } else if (!answers.get(i).hasTablet()) {
+                extras.noteSetback(table);
                 return false;
             }
             TabletRoute tablet = answers.get(i).getTablet();
-            Table table = targets.get(i).table();
             lease.add(tablet);
             // Several targets can reach one tablet, which may split between its answers.
             held.merge(
@@ -163,10 +175,14 @@ final class Pinning {
             List<Unfixed> rest = new ArrayList<>();
             for (int i = 0; i < answers.size(); i++) {
                 Unfixed asked = left.get(i);
+                if (extras.isLeftOut(asked.table)) {
+                    continue;
+                }
                 TabletRoute tablet = answers.get(i).getTablet();
                 KeyRange fixed = Messages.range(tablet.getKeys());
                 // After a merge, the answer can be a neighbour's for its own keys.
                 if (!answers.get(i).hasTablet() || !fixed.contains(asked.range.start())) {
+                    extras.noteSetback(asked.table);
                     return false;
                 }
                 lease.add(tablet);
@@ -189,7 +205,13 @@ final class Pinning {
         List<CompletableFuture<PinResponse>> calls =
                 targets.stream().map(target -> call(target, step)).toList();
         try {
-            return calls.stream().map(cancellation::await).toList();
+            long sentNanos = System.nanoTime();
+            List<PinResponse> answers = new ArrayList<>();
+            for (int i = 0; i < calls.size(); i++) {
+                answers.add(extras.await(targets.get(i).table(), calls.get(i), sentNanos, cancellation));
+            }
+            held.values().removeIf(tablet -> extras.isLeftOut(tablet.table()));
+            return answers;
         } finally {
             calls.forEach(call -> call.cancel(false));
         }

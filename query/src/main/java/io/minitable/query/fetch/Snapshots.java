@@ -11,11 +11,15 @@ import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.PinnedTablets;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Takes snapshots of the source. A gateway has one. */
 public final class Snapshots {
@@ -52,7 +56,20 @@ public final class Snapshots {
 
     /** A snapshot with every write that was acknowledged before the call. The caller closes it. */
     public Snapshot take(List<Wanted> wanted, Cancellation cancellation) {
-        return take(wanted, OptionalLong.empty(), cancellation);
+        return take(wanted, OptionalLong.empty(), new ExtraTables(Set.of()), cancellation);
+    }
+
+    /** The same of whole tables, and of as many of the extra ones as can be pinned soon. */
+    Snapshot takeWhole(List<Table> needed, List<Table> extra, Cancellation cancellation) {
+        Set<Long> extraIds = extra.stream().map(Table::id).collect(Collectors.toCollection(HashSet::new));
+        needed.forEach(table -> extraIds.remove(table.id()));
+        return take(
+                Stream.concat(needed.stream(), extra.stream())
+                        .map(Wanted::whole)
+                        .toList(),
+                OptionalLong.empty(),
+                new ExtraTables(extraIds),
+                cancellation);
     }
 
     /** A snapshot of a whole table that is no older than a time which has passed. An idle tablet's own may be that of its last write. */
@@ -76,7 +93,7 @@ public final class Snapshots {
 
     /** A snapshot at an earlier timestamp. Fails with 55000 if one of the tablets has been written to since. */
     Snapshot takeAt(long timestamp, List<Wanted> wanted, Cancellation cancellation) {
-        return take(wanted, OptionalLong.of(timestamp), cancellation);
+        return take(wanted, OptionalLong.of(timestamp), new ExtraTables(Set.of()), cancellation);
     }
 
     /** Two readers may each have filled a server that the other needs. One must let go, and stay away while the other tries. */
@@ -84,14 +101,14 @@ public final class Snapshots {
         return Duration.ofMillis(ThreadLocalRandom.current().nextLong(PATIENCE_STEP.toMillis() * (attempt + 1)));
     }
 
-    private Snapshot take(List<Wanted> wanted, OptionalLong at, Cancellation cancellation) {
+    private Snapshot take(List<Wanted> wanted, OptionalLong at, ExtraTables extras, Cancellation cancellation) {
         long giveUpNanos = System.nanoTime() + RETRY_LIMIT.toNanos();
         for (int attempt = 0; ; attempt++) {
             Leases.Lease lease = leases.open(lifetime.get());
             Optional<Snapshot> snapshot = Optional.empty();
             Duration pause = RETRY_PAUSE.multipliedBy(Math.min(attempt, 10));
             try {
-                snapshot = new Pinning(lease, patience(attempt), cancellation).run(wanted, at, attempt == 0);
+                snapshot = new Pinning(lease, patience(attempt), extras, cancellation).run(wanted, at, attempt == 0);
             } catch (MinitableException refusal) {
                 if (!Pinning.isForWantOfRoom(refusal) || System.nanoTime() - giveUpNanos > 0) {
                     throw refusal;

@@ -48,8 +48,14 @@ public final class SourceReader {
      * What a session asks of its reads.
      *
      * @param block null outside a {@code REPEATABLE READ} block
+     * @param namesCheck runs whenever the moment of a read has been fixed, and fails if the query's names may have ended before that
      */
-    public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans, Trace trace) {}
+    public record Options(
+            OptionalLong readAt,
+            @Nullable BlockSnapshot block,
+            boolean allowLargeScans,
+            Trace trace,
+            Runnable namesCheck) {}
 
     /** What a read needs of the source. */
     private record Keys(Stored table, List<KeyRange> ranges) {
@@ -181,11 +187,21 @@ public final class SourceReader {
                     Objects.requireNonNull(wanted.get(Keys.of(read).orElseThrow()));
             latestVersions.clear();
             boolean isAlone = readCount == 1 && isCurrent();
-            return (isAlone ? atOnce.apply(keys.table()) : Optional.<Feed>empty()).orElseGet(() -> {
+            return (isAlone ? atOnce.apply(keys.table()).map(this::checked) : Optional.<Feed>empty()).orElseGet(() -> {
                 Snapshot snapshot = snapshotOf(keys);
                 Feed feed = pinned.apply(snapshot.pieces(keys.table().id(), keys.ranges()));
                 return feed.holding(snapshot.share());
             });
+        }
+
+        private Feed checked(Feed answer) {
+            try {
+                options.namesCheck().run();
+                return answer;
+            } catch (RuntimeException failure) {
+                answer.close();
+                throw failure;
+            }
         }
 
         private Snapshot snapshotOf(Snapshots.Wanted keys) {
@@ -197,10 +213,12 @@ public final class SourceReader {
                         all.stream().map(Snapshots.Wanted::table).toList(),
                         () -> modestTables(cancellation),
                         cancellation);
+                block.checkOnce(options.namesCheck());
                 return block.of(snapshots, keys, cancellation);
             }
             if (own == null) {
                 own = take(all, options.readAt(), cancellation);
+                options.namesCheck().run();
             }
             return own;
         }
@@ -215,7 +233,11 @@ public final class SourceReader {
 
     /** The tables that a query may scan whole. One that is being restored, or is to succeed another, would be read half loaded, once it has its name. */
     private List<Table> modestTables(Cancellation cancellation) {
-        return cluster.catalog().tables().stream()
+        Catalog catalog = cluster.catalog();
+        // Later statements can use just the names that have started by the snapshot's timestamp.
+        long started = Math.min(catalog.startMicros(), cluster.clock().bounds().reachedMicros());
+        cancellation.await(client.awaitStart(started, cluster.clock()).thenApply(_ -> true));
+        return catalog.tables().stream()
                 .filter(table -> table.descriptor().getRestoringAs().isEmpty()
                         && table.descriptor().getSucceedsId() == 0)
                 .map(client::table)
@@ -260,7 +282,7 @@ public final class SourceReader {
         try (var reading = new Reading(
                         List.of(probe),
                         OptionalLong.empty(),
-                        new Options(OptionalLong.empty(), null, false, Trace.NONE),
+                        new Options(OptionalLong.empty(), null, false, Trace.NONE, () -> {}),
                         cancellation);
                 Feed feed = reading.fetch(probe)) {
             long count = 0;

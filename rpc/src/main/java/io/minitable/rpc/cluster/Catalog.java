@@ -8,6 +8,7 @@ import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.DecidedCommit;
 import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.ShardDescriptor;
@@ -46,6 +47,15 @@ public final class Catalog {
 
         public String name() {
             return descriptor.getName();
+        }
+
+        /** The timestamp from which it and all its columns have had their names. */
+        public long startMicros() {
+            long start = descriptor.getRenamedMicros();
+            for (long ofColumn : descriptor.getColumnsRenamedMicrosMap().values()) {
+                start = Math.max(start, ofColumn);
+            }
+            return start;
         }
 
         /** The cells that the samples lack now: those of the unsampled columns, and of any that a serving shard has yet to get back. */
@@ -139,6 +149,17 @@ public final class Catalog {
     /** Those of its tables, views and functions. */
     public Stream<String> relationNames() {
         return Stream.concat(byName.keySet().stream(), views.all().stream().map(ViewDescriptor::getName));
+    }
+
+    /** The timestamp from which all its names have had their meanings, or have had none. It may lie a few seconds ahead. */
+    public long startMicros() {
+        return Stream.of(
+                        tables().stream().mapToLong(Table::startMicros),
+                        views.all().stream().mapToLong(ViewDescriptor::getStartMicros),
+                        state.getCommitsList().stream().mapToLong(DecidedCommit::getTimestamp))
+                .flatMapToLong(Function.identity())
+                .max()
+                .orElse(0);
     }
 
     public CatalogState state() {

@@ -1,6 +1,7 @@
 package io.minitable.rpc.cluster;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.MeantViews;
 import io.minitable.protocol.ViewDescriptor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,30 @@ public final class Views {
 
     public Optional<ViewDescriptor> named(String name) {
         return Optional.ofNullable(byName.get(name));
+    }
+
+    /** What a view keeps until it is renamed or replaced, and no other view has. */
+    public static MeantViews.View identityOf(ViewDescriptor view) {
+        return MeantViews.View.newBuilder()
+                .setName(view.getName())
+                .setOrdinal(view.getOrdinal())
+                .setCreatedMicros(view.getCreatedMicros())
+                .build();
+    }
+
+    public boolean has(MeantViews.View identity) {
+        return named(identity.getName())
+                .map(Views::identityOf)
+                .filter(identity::equals)
+                .isPresent();
+    }
+
+    /** Those of these views that have been dropped, renamed or replaced in the later ones. */
+    public List<MeantViews.View> endedIn(Views later) {
+        return byName.values().stream()
+                .map(Views::identityOf)
+                .filter(view -> !later.has(view))
+                .toList();
     }
 
     /** The names of the views that name the table or view. */

@@ -4,6 +4,7 @@ import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
 import io.minitable.protocol.AbsorbTabletRequest;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CreateTabletRequest;
 import io.minitable.protocol.DeleteReplicaRequest;
 import io.minitable.protocol.Empty;
@@ -178,31 +179,35 @@ public final class AdminService {
         TabletCommand.Builder raise = TabletCommand.newBuilder()
                 .addRaisedFences(request.getFenceId())
                 .setFencesReads(request.getStopsReads());
+        if (request.hasSparedCommit()) {
+            raise.setSparedCommit(request.getSparedCommit());
+        }
         return answer(
                         leader.id(),
                         leader.proposer()
                                 .command(raise)
-                                .thenCompose(_ -> afterCommits(leader, COMMIT_POLLS))
+                                .thenCompose(_ -> afterCommits(leader, request.getSparedCommit(), COMMIT_POLLS))
                                 .thenRun(() -> requireUnfrozen(leader)))
                 .thenApply(answer -> answer.toBuilder()
-                        .setFencedAt(request.getStopsReads() ? leader.last() : 0)
-                        .setChangedAt(request.getStopsReads() ? leader.tablet().unchangedSince() : 0)
+                        .setFencedAt(leader.last())
+                        .setChangedAt(leader.tablet().unchangedSince())
                         .build());
     }
 
     /**
-     * A fence lets no part be held, and stands once those before it have ended and all know the outcomes that were decided here.
+     * A fence lets no other commit's part be held, and stands once those before it have ended and all know the outcomes that were decided here.
      * Otherwise the command behind it could erase one table's share of a commit, or the only record of a commit in other tables.
      */
-    private CompletableFuture<Void> afterCommits(Replica leader, int polls) {
+    private CompletableFuture<Void> afterCommits(Replica leader, CommitId spared, int polls) {
         Tablet tablet = leader.tablet();
-        if (!tablet.parts().hasPromises() && tablet.outcomes().untold().isEmpty()) {
+        if (!tablet.parts().hasPromisesBesides(spared)
+                && tablet.outcomes().untold().isEmpty()) {
             return Futures.done();
         }
         if (polls == 0) {
             throw SqlState.OVERLOADED.error("tablet " + leader.id() + " has a commit under way");
         }
-        return environment.loop().after(COMMIT_POLL).thenCompose(_ -> afterCommits(leader, polls - 1));
+        return environment.loop().after(COMMIT_POLL).thenCompose(_ -> afterCommits(leader, spared, polls - 1));
     }
 
     private static void requireUnfrozen(Replica leader) {

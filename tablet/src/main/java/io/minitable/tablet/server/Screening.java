@@ -35,6 +35,19 @@ final class Screening {
         this.spareBytes = spareBytes;
     }
 
+    /** Refuses the writes of those who opened the table before the catalog's version that renamed it, if one has. */
+    static WriteRequest forOldNames(WriteRequest request, long renamedVersion) {
+        Predicate<Mutation> isOld = mutation -> mutation.getColumnsMark().getAlteredVersion() < renamedVersion;
+        return renamedVersion == 0 || request.getMutationsList().stream().noneMatch(isOld)
+                ? request
+                : each(
+                        request,
+                        mutation -> isOld.test(mutation)
+                                ? refused(
+                                        mutation.toBuilder().clearColumnsMark().build(), Refusal.RENAMED_TABLE)
+                                : mutation);
+    }
+
     /** A write for columns that a rollback has changed is as one for a dropped column. This also takes the marks off, which no log needs. */
     static WriteRequest forForgottenColumns(WriteRequest request, Predicate<ColumnsMark> isContradicted) {
         return request.getMutationsList().stream().noneMatch(Mutation::hasColumnsMark)

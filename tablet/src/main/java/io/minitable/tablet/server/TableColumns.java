@@ -22,7 +22,7 @@ import java.util.Optional;
  * What a leader knows of its table's columns. A node forgets its catalog when it stops, and takes writes before the controllers
  * are back, so each tablet keeps the columns of an altered table in its own record.
  */
-final class TableColumns {
+public final class TableColumns {
     /** By identity, so that generated columns are not compiled for each request. */
     private static final LoadingCache<SchemaDescriptor, TableSchema> DECODED =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Messages::schema));
@@ -74,6 +74,13 @@ final class TableColumns {
         return columns != null && columns.keepsAnyOf(dropped);
     }
 
+    /** The version of the catalog that last renamed the table, or 0. A tablet is fenced from before a rename until it has logged that. */
+    public static long renamedVersion(TabletRecord tablet, Catalog catalog) {
+        return listed(tablet, catalog)
+                .map(table -> table.descriptor().getRenamedVersion())
+                .orElse(tablet.getColumns().getRenamedVersion());
+    }
+
     /** Of the same version: the generated columns that are about to be added, each time with the key's. */
     static List<TableSchema> keyChecks(TabletRecord tablet, Catalog catalog) {
         return Lists.transform(
@@ -84,7 +91,7 @@ final class TableColumns {
     }
 
     /** Marks a request as checked by the columns {@link #of} these two. It may wait for its place in the log while they change. */
-    static WriteRequest stamped(WriteRequest request, TabletRecord tablet, Catalog catalog) {
+    public static WriteRequest stamped(WriteRequest request, TabletRecord tablet, Catalog catalog) {
         return request.toBuilder()
                 .setScreenedVersion(
                         Math.max(catalog.version(), tablet.getColumns().getCatalogVersion()))
@@ -100,6 +107,7 @@ final class TableColumns {
                 .map(table -> KnownColumns.newBuilder()
                         .setCatalogVersion(catalog.version())
                         .setAlteredVersion(table.getAlteredVersion())
+                        .setRenamedVersion(table.getRenamedVersion())
                         .setSchema(table.getSchema())
                         .addAllKeyChecks(table.getKeyChecksList())
                         .build())

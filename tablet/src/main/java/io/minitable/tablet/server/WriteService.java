@@ -125,9 +125,10 @@ public final class WriteService {
         TabletRecord tablet = replica.tablet().record();
         TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
         WriteRequest unmarked = Screening.forForgottenColumns(
-                stages.completed(request, replica), mark -> TableColumns.refuse(mark, tablet, catalog));
+                Screening.forOldNames(stages.completed(request, replica), TableColumns.renamedVersion(tablet, catalog)),
+                mark -> TableColumns.refuse(mark, tablet, catalog));
         if (diskFull.getAsBoolean() || (request.hasStage() && stages.lacksRoomToDrain(request.getStage(), replica))) {
-            return propose(request, Screening.forFullDisk(unmarked), replica);
+            return propose(request, Screening.forFullDisk(TableColumns.stamped(unmarked, tablet, catalog)), replica);
         }
         WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog);
         if (schema != null) {

@@ -63,7 +63,7 @@ final class EntrySteps {
         switch (step.getStepCase()) {
             case HOLD -> {
                 MinitableException refusal = tablet.refusalOfWrites();
-                if (refusal != null && (part == null || part.heldAt() == 0)) {
+                if (refusal != null && (part == null || part.heldAt() == 0) && !isSpared(part)) {
                     return new WriteResult.Refused(refusal);
                 }
                 parts.hold(part == null ? emptyPart(step.getCommit()) : part, step.getHold(), time, entry);
@@ -84,6 +84,14 @@ final class EntrySteps {
                 .setAheadMicros(Overrun.smallLead(entry, time));
         return new WriteResult.Staged(
                 List.of(), List.of(), (outcome == null ? state : state.setOutcome(outcome)).build());
+    }
+
+    /** Any fence but its own commit's would have dropped it. */
+    private boolean isSpared(@Nullable CommitPart part) {
+        return part != null
+                && part.record().getSpared()
+                && part.state() == CommitPart.State.STAGED
+                && !tablet.record().getSealed();
     }
 
     /** Once held, it keeps late copies of requests from making a part here that the coordinator has not counted. */

@@ -95,7 +95,13 @@ public final class Parts {
 
     /** Whether one is held, committed or in doubt, so that its rows must not vanish. */
     public boolean hasPromises() {
-        return byId.values().stream().anyMatch(part -> part.promisedFrom() != Long.MAX_VALUE);
+        return hasPromisesBesides(CommitId.getDefaultInstance());
+    }
+
+    public boolean hasPromisesBesides(CommitId commit) {
+        return byId.values().stream()
+                .anyMatch(part ->
+                        part.promisedFrom() != Long.MAX_VALUE && !part.id().equals(commit));
     }
 
     /** The lowest timestamp that their rows may get, or 0 if none has promised anything. */
@@ -234,6 +240,17 @@ public final class Parts {
     void lapse(CommitPart part) {
         if (part.state() == State.STAGED) {
             tell(part, Outcomes.ABORTED);
+        }
+    }
+
+    /** Drops the parts that are not held, but for that of the commit which the fence is raised for. */
+    void fence(CommitId spared) {
+        for (CommitPart part : List.copyOf(byId.values())) {
+            if (part.id().equals(spared)) {
+                update(part, part.record().toBuilder().setSpared(true));
+            } else {
+                lapse(part);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A table fence stops writes while the controllers decide on a command that would erase them, such as TRUNCATE. It is part of the
+ * A table fence stops writes while the controllers decide on a command that would erase them, such as TRUNCATE, or take their name. It is part of the
  * tablet's record, so both halves of a split have it, and a merged tablet has those of both halves.
  *
  * <p>The fence of a commit that replaces the table stops reads too. Otherwise a reader could see the commit's rows in another table, and
@@ -59,7 +59,7 @@ public final class TableFences {
     /** Clients try again at the same server after this SQLSTATE, so a write waits for the command's outcome. */
     static MinitableException refusal() {
         return SqlState.OVERLOADED.error(
-                "the table takes no writes until the controllers have decided on a TRUNCATE or DROP",
+                "the table takes no writes until the controllers have decided on a TRUNCATE, a DROP or a rename",
                 "Nothing was written. Check that most of the controllers are up, and try again.");
     }
 }

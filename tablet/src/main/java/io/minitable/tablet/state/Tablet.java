@@ -273,7 +273,7 @@ public final class Tablet {
             record = TableFences.after(record, command);
         }
         if (command.getRaisedFencesCount() > 0) {
-            parts.lapseScreenedBefore(Long.MAX_VALUE);
+            parts.fence(command.getSparedCommit());
         }
 
         TabletRecord before = record;

@@ -9,10 +9,12 @@ import io.minitable.protocol.Empty;
 import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweepResponse;
 import io.minitable.protocol.SweptPage;
+import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.sql.fragment.Fragments;
@@ -22,6 +24,7 @@ import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.server.Redirects;
+import io.minitable.tablet.server.TableColumns;
 import io.minitable.tablet.state.LoggedCells;
 import io.minitable.tablet.state.LoggedPage;
 import io.minitable.tablet.state.Overrun;
@@ -69,11 +72,16 @@ public final class DeleteService {
         if (replica.tablet().loggedPage(write).isPresent()) {
             return CompletableFuture.completedFuture(repeated(request, replica));
         }
+        Catalog catalog = cluster.catalog();
+        TabletRecord tablet = replica.tablet().record();
+        if (request.getRenamedVersion() < TableColumns.renamedVersion(tablet, catalog)) {
+            throw SqlState.UNDEFINED_TABLE.error("the table was renamed");
+        }
         if (sweeper.isBusy()) {
             return CompletableFuture.completedFuture(BUSY);
         }
         // Two attempts may pick different rows, so neither may pass for a retry of the other.
-        WriteRequest envelope = write.toBuilder()
+        WriteRequest envelope = TableColumns.stamped(write, tablet, catalog).toBuilder()
                 .clearMutations()
                 .setFingerprint(environment.entropy())
                 .setRememberPage(true)

@@ -4,6 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.query.execute.ReadSettings;
+import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -11,14 +12,13 @@ import io.minitable.sql.tree.Table;
 import java.util.Map;
 
 /**
- * The latest time at which a table or a column that a query uses got its name. Rows from before then would show a state that
- * the name never had, such as a column that was still being filled.
- *
- * @param micros 0 if none has been renamed, or added in place of another
+ * The latest start of the tables, columns and views that a query uses. Rows from before then would show a state that a name never had,
+ * such as a table that was still being filled.
  */
-record LastRename(long micros) {
-    static LastRename of(Relation query, Catalog catalog) {
-        long latest = 0;
+record QueryStart(long micros) {
+    /** @param ofViews the latest start of its views, which the tree does not show */
+    static QueryStart of(Relation query, Catalog catalog, long ofViews) {
+        long latest = ofViews;
         for (Relation.Scan scan : Trees.scans(query)) {
             if (scan.table() instanceof Table.Stored stored) {
                 TableDescriptor table = catalog.table(stored.id())
@@ -34,17 +34,33 @@ record LastRename(long micros) {
                 }
             }
         }
-        return new LastRename(latest);
+        return new QueryStart(latest);
     }
 
-    /** Settings under which a sample is not read until its watermark has passed the rename. */
+    /** Settings under which a sample is not read until its watermark has reached it. */
     ReadSettings restrict(ReadSettings reads) {
+        return reads.readAt().isPresent() || micros <= reads.minWatermark().orElse(0)
+                ? reads
+                : reads.withMinWatermark(micros);
+    }
+
+    /** Fails with 55000 if {@code read_at} is before it. */
+    void requireReachedBy(ReadSettings reads) {
         if (reads.readAt().orElse(Long.MAX_VALUE) < micros) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "a table or a column of this query was renamed or replaced after minitable.read_at, at " + micros,
+                    "a table, view or column of this query was renamed, replaced or made after minitable.read_at, at "
+                            + micros,
                     "Read at a later timestamp.");
         }
-        return micros <= reads.minWatermark().orElse(0) ? reads : reads.withMinWatermark(micros);
+    }
+
+    /** Fails with 40001 if the snapshot is from before it. */
+    void requireIn(BlockSnapshot snapshot) {
+        if (snapshot.hasBegun() && snapshot.timestamp() < micros) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "a table, view or column of this query was renamed, replaced or made after this transaction's first read",
+                    "Start the transaction again.");
+        }
     }
 
     /** Names the true cause of a failure to reach that watermark, which the session did not ask for. */
@@ -53,7 +69,7 @@ record LastRename(long micros) {
                         && micros != 0
                         && String.valueOf(failure.getMessage()).contains(Long.toString(micros))
                 ? SqlState.TOO_STALE.error(
-                        "the watermark is from before a table or a column of this query was renamed or replaced, at "
+                        "the watermark is from before a table, view or column of this query was renamed, replaced or made, at "
                                 + micros,
                         "Try again, in a new transaction. minitable.samples shows each sample's watermark.")
                 : failure;

@@ -1,0 +1,127 @@
+package io.minitable.gateway.statement;
+
+import io.minitable.core.ClusterVersion;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
+import io.minitable.rpc.cluster.Views;
+import io.minitable.sql.bind.Namespace;
+import io.minitable.sql.bind.Routine;
+import io.minitable.sql.syntax.Name;
+import io.minitable.sql.tree.Table;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/** Notes the tables and views that one attempt at a statement has named, so that it reads them only while those names mean them. */
+final class UsedNames implements Namespace {
+    private final Namespace names;
+    private final SessionState session;
+
+    /** Without those that the session's block has made, renamed or replaced, which its commit checks. */
+    private final CopyOnWriteArrayList<Table.Stored> tables = new CopyOnWriteArrayList<>();
+
+    private final CopyOnWriteArrayList<ViewDescriptor> views = new CopyOnWriteArrayList<>();
+
+    UsedNames(Namespace names, SessionState session) {
+        this.names = names;
+        this.session = session;
+    }
+
+    @Override
+    public Optional<Table> table(Name name) {
+        Optional<Table> table = names.table(name);
+        if (table.orElse(null) instanceof Table.Stored stored && isShared(stored.name())) {
+            tables.addIfAbsent(stored);
+        }
+        return table;
+    }
+
+    @Override
+    public Optional<ViewDescriptor> view(Name name) {
+        Optional<ViewDescriptor> view = names.view(name);
+        view.filter(found -> isShared(found.getName())).ifPresent(views::addIfAbsent);
+        return view;
+    }
+
+    private boolean isShared(String name) {
+        return !TemporaryName.is(name)
+                && !session.transaction().held().definitions().hasNamed(name);
+    }
+
+    long startOfViews() {
+        return views.stream().mapToLong(ViewDescriptor::getStartMicros).max().orElse(0);
+    }
+
+    /**
+     * Fails with 55000, after which the statement is bound anew, if one of the names has ended in this catalog. A table that is gone is
+     * left to its tablets and its watermark, which end with it. Any thread may call.
+     */
+    void requireUnendedIn(Catalog catalog) {
+        for (Table.Stored table : tables) {
+            catalog.table(table.id())
+                    .filter(now -> !hasName(now, table.name()) || hasRenamedColumn(table.schema(), now.schema()))
+                    .ifPresent(_ -> refuse(table.name()));
+        }
+        for (ViewDescriptor view : views) {
+            if (!catalog.views().has(Views.identityOf(view))) {
+                refuse(view.getName());
+            }
+        }
+    }
+
+    /** No other session can rename a temporary table, which statements know by a shorter name. */
+    static boolean hasName(Catalog.Table table, String name) {
+        return table.name().equals(name) || TemporaryName.is(table.name());
+    }
+
+    private static boolean hasRenamedColumn(TableSchema before, TableSchema now) {
+        return IntStream.range(
+                        0, Math.min(before.columns().size(), now.columns().size()))
+                .anyMatch(position -> !now.columns().get(position).dropped()
+                        && !now.columns()
+                                .get(position)
+                                .name()
+                                .equals(before.columns().get(position).name()));
+    }
+
+    private static void refuse(String relation) {
+        throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                "\"" + relation + "\" was changed meanwhile", "Run the statement again.");
+    }
+
+    @Override
+    public List<Routine> routines(Name name) {
+        return names.routines(name);
+    }
+
+    @Override
+    public ZoneId timeZone() {
+        return names.timeZone();
+    }
+
+    @Override
+    public Instant now() {
+        return names.now();
+    }
+
+    @Override
+    public void noteTreeSize(int parts) {
+        names.noteTreeSize(parts);
+    }
+
+    @Override
+    public ClusterVersion clusterVersion() {
+        return names.clusterVersion();
+    }
+
+    @Override
+    public Instant statementStart() {
+        return names.statementStart();
+    }
+}
