@@ -12,7 +12,10 @@ public enum Gate {
     NAME_INTERVALS(7),
 
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
-    ATOMIC_COMMITS(6);
+    ATOMIC_COMMITS(6),
+
+    /** A history's record says when its schedule changed. */
+    HISTORY_RECORDS(7);
 
     private final int since;
 

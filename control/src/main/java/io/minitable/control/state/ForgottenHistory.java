@@ -1,22 +1,16 @@
 package io.minitable.control.state;
 
-import io.minitable.core.Expiry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeptTable;
-import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.ViewDescriptor;
-import io.minitable.rpc.ColumnMarks;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,8 +93,12 @@ final class ForgottenHistory {
             }
         }
         recallNames(remembered);
-        remembered.tables().forEach(table -> recall(table.descriptor(), reminder, reconciler));
-        remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable(), reminder, reconciler));
+        var histories = new HistoryRecall(store, own, remembered);
+        remembered.tables().forEach(table -> recall(table.descriptor(), reminder, reconciler, histories));
+        remembered
+                .state()
+                .getKeptTablesList()
+                .forEach(kept -> recall(kept.getTable(), reminder, reconciler, histories));
         if (reminder.followsKeptTables()) {
             store.catalog().state().getKeptTablesList().stream()
                     .filter(kept -> reminder.hasEnded(kept.getTable(), listsAllEnds))
@@ -112,7 +110,6 @@ final class ForgottenHistory {
                 both -> reconcileRolesAndViews(
                         both, older.map(LongDivergence::doubts).orElse(List.of())),
                 () -> recallAllRolesAndViews(reminder));
-        new HistoryChanges(store).recall(own, remembered);
         store.listChanges(remembered.state().getChanges());
         DecidedCommits.recall(store, remembered);
         store.listScheduleChanges(remembered.state().getScheduleChangesList());
@@ -191,12 +188,13 @@ final class ForgottenHistory {
         }
     }
 
-    private void recall(TableDescriptor remembered, Reminder reminder, Optional<Reconciler> reconciler) {
+    private void recall(
+            TableDescriptor remembered, Reminder reminder, Optional<Reconciler> reconciler, HistoryRecall histories) {
         long id = remembered.getId();
         boolean mayDrop = reminder.mayDropColumnsOf(id);
         Optional<KeptTable> kept = store.catalog().keptTable(id);
         if (kept.isPresent()) {
-            store.keep(recalled(withLatestName(kept.get(), remembered), remembered, reminder, reconciler));
+            store.keep(recalled(withLatestName(kept.get(), remembered), remembered, reminder, reconciler, histories));
         } else if (store.catalog().table(id).isPresent()) {
             forces.abandon(id, remembered.getAbandonedTabletIdsList());
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
@@ -207,7 +205,8 @@ final class ForgottenHistory {
                             .build(),
                     remembered,
                     reminder,
-                    reconciler);
+                    reconciler,
+                    histories);
             if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
                 takeOutOfService(doubted);
             } else if (keepsColumns(doubted.getTable(), present)) {
@@ -253,12 +252,16 @@ final class ForgottenHistory {
 
     /** The table loses no column, but is also worked out without the dropped ones. Its tablets will show which is right. */
     private KeptTable recalled(
-            KeptTable kept, TableDescriptor theirs, Reminder reminder, Optional<Reconciler> reconciler) {
+            KeptTable kept,
+            TableDescriptor theirs,
+            Reminder reminder,
+            Optional<Reconciler> reconciler,
+            HistoryRecall histories) {
         TableDescriptor own = kept.getTable();
         TableDescriptor remembered = Reminder.withKeptColumns(theirs, own);
         boolean mayDrop = reminder.mayDropColumnsOf(own.getId());
-        KeptTable.Builder next =
-                kept.toBuilder().setTable(merged(withRates(own, remembered, reconciler), remembered, mayDrop));
+        KeptTable.Builder next = kept.toBuilder()
+                .setTable(merged(withRates(own, remembered, reconciler), remembered, mayDrop, histories));
         if (!reminder.followsKeptTables() || mayDrop) {
             return next.build();
         }
@@ -267,12 +270,17 @@ final class ForgottenHistory {
             next.setDropsVersion(Reminder.dropsVersion(remembered, afterDrops));
         }
         if (next.getDropsVersion() != 0) {
-            next.setAfterDrops(merged(withRates(afterDrops, remembered, reconciler), remembered, true));
+            next.setAfterDrops(merged(withRates(afterDrops, remembered, reconciler), remembered, true, histories));
         }
         if (kept.getReason().equals(ControlState.FORGOTTEN_DROP) && !keepsColumns(next.getTable(), own)) {
             next.setReason(MIXED);
         }
         return next.build();
+    }
+
+    private TableDescriptor merged(
+            TableDescriptor present, TableDescriptor remembered, boolean mayDrop, HistoryRecall histories) {
+        return new TableRecall(present, remembered, mayDrop).merged(histories, !store.keepsLastChanges());
     }
 
     private static boolean keepsColumns(TableDescriptor merged, TableDescriptor own) {
@@ -289,62 +297,6 @@ final class ForgottenHistory {
                 .or(() -> Optional.of(remembered).filter(_ -> remembered.getSamplesVersion() > own.getSamplesVersion()))
                 .map(wanted -> SampleBands.withSamplesOf(own, wanted, store::nextId))
                 .orElse(own);
-    }
-
-    /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
-    private TableDescriptor merged(TableDescriptor present, TableDescriptor remembered, boolean mayDrop) {
-        SchemaDescriptor.Builder schema = present.getSchema().toBuilder();
-        List<ColumnDescriptor> columns = remembered.getSchema().getColumnsList();
-        boolean isNewer = remembered.getAlteredVersion() > present.getAlteredVersion();
-        for (int position = 0; position < columns.size(); position++) {
-            ColumnDescriptor column = columns.get(position);
-            if (position == schema.getColumnsCount()) {
-                schema.addColumns(column);
-            } else if (Alterations.isSameColumn(schema.getColumns(position), column)) {
-                // Rows that were written after a drop, or after NOT NULL was dropped, hold NULL.
-                ColumnDescriptor known = schema.getColumns(position);
-                schema.setColumns(
-                        position,
-                        ((column.getDropped() ? mayDrop : isNewer && !known.getDropped()) ? column : known)
-                                .toBuilder().setNotNull(column.getNotNull() && known.getNotNull()));
-            } else if (!schema.getKeyColumnsList().contains(position)) {
-                schema.setColumns(position, RivalColumns.mixedAt(position));
-            }
-        }
-        Set<String> names = new HashSet<>();
-        for (int position = 0; position < schema.getColumnsCount(); position++) {
-            ColumnDescriptor.Builder column = schema.getColumnsBuilder(position);
-            for (String name = "_column_" + (position + 1); !names.add(column.getName()); name += "_") {
-                column.setFirstName(ColumnMarks.firstName(column.build())).setName(name);
-            }
-        }
-        SchemaDescriptor newer = (isNewer ? remembered : present).getSchema();
-        schema.clearExpiry();
-        int expiring = newer.getExpiry().getColumn();
-        if (newer.hasExpiry()
-                && Alterations.isSameColumn(newer.getColumns(expiring), schema.getColumns(expiring))
-                && Expiry.suits(Messages.column(schema.getColumns(expiring)))) {
-            schema.setExpiry(newer.getExpiry());
-        }
-        Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
-        abandoned.addAll(remembered.getAbandonedTabletIdsList());
-        TableDescriptor.Builder table = present.toBuilder();
-        if (store.keepsLastChanges()) {
-            // No read may reach back across a rename of either history.
-            table.setRenamedMicros(Math.max(present.getRenamedMicros(), remembered.getRenamedMicros()))
-                    .setRenamedVersion(Math.max(present.getRenamedVersion(), remembered.getRenamedVersion()));
-            remembered
-                    .getColumnsRenamedMicrosMap()
-                    .forEach((position, micros) -> table.putColumnsRenamedMicros(
-                            position, Math.max(micros, present.getColumnsRenamedMicrosOrDefault(position, 0))));
-        }
-        return SampleBands.fitted(table.setSchema(schema)
-                .setRestoringAs((isNewer ? remembered : present).getRestoringAs())
-                .setSucceedsId((isNewer ? remembered : present).getSucceedsId())
-                .setAlteredVersion(Math.max(present.getAlteredVersion(), remembered.getAlteredVersion()))
-                .clearAbandonedTabletIds()
-                .addAllAbandonedTabletIds(abandoned)
-                .build());
     }
 
     private void takeOutOfService(KeptTable kept) {
@@ -398,7 +350,12 @@ final class ForgottenHistory {
                         directory.put(TabletEntry.newBuilder().setTablet(tablet).setStarted(true)));
         store.put(SampleBands.rebuilt(
                 SampleBands.withNewShards(
-                        kept.toBuilder().setName(name).clearSucceedsId().build(), store::nextId),
+                        new HistoryChanges(store)
+                                .withoutRival(kept).toBuilder()
+                                        .setName(name)
+                                        .clearSucceedsId()
+                                        .build(),
+                        store::nextId),
                 store::nextId));
         return id;
     }

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Gate;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Sampling;
@@ -15,9 +16,7 @@ import io.minitable.rpc.cluster.KeptLimits;
 import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.rpc.cluster.TemporaryName;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Changes the records of tables' histories, and keeps other changes from harming those. {@link KeptTimes} says what a record means. */
@@ -215,24 +214,17 @@ record HistoryChanges(CatalogStore store) {
         long period = kept.periodOf(copy.getAsOf());
         TableHistory.Builder next =
                 kept.history().toBuilder().clearCopy().clearTimes().setDueAt(period + every);
-        List<Time> times = kept.times();
-        for (int i = 0; i < times.size(); i++) {
-            // Age alone would let one leap of the clock, or a long outage, erase every time.
-            boolean isReplaced = times.size() - i >= kept.periodsKept();
-            boolean isOld = kept.periodOf(times.get(i).getAsOf())
-                            + every
-                            + kept.history().getKeepMicros()
-                    <= period;
-            next.addTimes(times.get(i).toBuilder().setExpiredAt(isReplaced && isOld ? keptAt : 0));
-        }
-        return next.clearLimits()
-                .addAllLimits(new KeptLimits(table).with(finish.getLimits(), copy.getAsOf()))
-                .addTimes(Time.newBuilder()
-                        .setAsOf(copy.getAsOf())
-                        .setRows(finish.getRows())
-                        .setUnsampledCells(finish.getUnsampledCells())
-                        .setKeptAt(keptAt)
-                        .setFollowsAbandoned(copy.getFollowsAbandoned()));
+        var added = Time.newBuilder()
+                .setAsOf(copy.getAsOf())
+                .setRows(finish.getRows())
+                .setUnsampledCells(finish.getUnsampledCells())
+                .setKeptAt(keptAt)
+                .setFollowsAbandoned(copy.getFollowsAbandoned());
+        next.addAllTimes(kept.times()).addTimes(added);
+        next.getTimesBuilderList()
+                .subList(0, new KeptTimes(next.build()).expiredCount())
+                .forEach(time -> time.setExpiredAt(keptAt));
+        return next.clearLimits().addAllLimits(new KeptLimits(table).with(finish.getLimits(), copy.getAsOf()));
     }
 
     private static RuntimeException overtaken(Catalog.Table table) {
@@ -248,54 +240,32 @@ record HistoryChanges(CatalogStore store) {
                         KeptTimes.of(table).history().toBuilder().setSource(newName)));
     }
 
-    /**
-     * For controllers that went back in time. A record that they have not changed since gives way to the remembered one. If both have
-     * changed, each side may have deleted rows that the other lists, so the times of both stay unless one side has given them up.
-     */
-    void recall(Catalog own, Catalog remembered) {
-        for (Catalog.Table table : store.catalog().tables()) {
-            TableHistory ours = table.descriptor().getHistory();
-            remembered
-                    .table(table.id())
-                    .filter(Catalog.Table::isHistory)
-                    .map(KeptTimes::of)
-                    .filter(theirs -> !own.accountsFor(theirs.history().getVersion()))
-                    .ifPresent(theirs -> store.put(table.descriptor().toBuilder()
-                            .setHistory(
-                                    remembered.accountsFor(ours.getVersion())
-                                            ? theirs.history()
-                                            : joined(KeptTimes.of(table), theirs))
-                            .build()));
-        }
+    /** A history that returns to service is stopped if its source has got another meanwhile. */
+    TableDescriptor withoutRival(TableDescriptor kept) {
+        TableHistory history = kept.getHistory();
+        return history.getSource().isEmpty()
+                        || store.catalog().historyOf(history.getSource()).isEmpty()
+                ? kept
+                : kept.toBuilder()
+                        .setHistory(stamped(history, history.toBuilder().clearSource()))
+                        .build();
     }
 
-    private TableHistory joined(KeptTimes ours, KeptTimes theirs) {
-        // Either side's unfinished copies may lie in any gap.
-        Map<Long, Time> times = new TreeMap<>();
-        Stream.concat(ours.times().stream(), theirs.times().stream())
-                .filter(time -> !ours.isDead(time.getAsOf()) && !theirs.isDead(time.getAsOf()))
-                .forEach(time -> times.put(
-                        time.getAsOf(),
-                        time.toBuilder().setFollowsAbandoned(true).build()));
-        return ours.history().toBuilder()
-                .clearTimes()
-                .addAllTimes(times.values())
-                .addAllLimits(theirs.history().getLimitsList())
-                .setCopy(TableHistory.Copy.newBuilder().setAsOf(Math.max(ours.latest(), theirs.latest()) + 1))
-                .setVersion(store.nextVersion())
-                .build();
+    private TableHistory.Builder stamped(TableHistory before, TableHistory.Builder after) {
+        boolean isRescheduled = !after.getSource().equals(before.getSource())
+                || after.getEveryMicros() != before.getEveryMicros()
+                || after.getKeepMicros() != before.getKeepMicros();
+        if (isRescheduled && Gate.HISTORY_RECORDS.isOpenAt(store.catalog().clusterVersion())) {
+            after.setScheduledVersion(store.nextVersion());
+        }
+        return after.setVersion(store.nextVersion());
     }
 
     private void put(TableDescriptor table, TableHistory.Builder history) {
-        if (!history.build()
-                .equals(store.catalog()
-                        .table(table.getId())
-                        .orElseThrow()
-                        .descriptor()
-                        .getHistory())) {
-            store.put(table.toBuilder()
-                    .setHistory(history.setVersion(store.nextVersion()))
-                    .build());
+        TableHistory before =
+                store.catalog().table(table.getId()).orElseThrow().descriptor().getHistory();
+        if (!history.build().equals(before)) {
+            store.put(table.toBuilder().setHistory(stamped(before, history)).build());
         }
     }
 }

@@ -56,7 +56,7 @@ public final class HistoryColumns {
 
     /**
      * The history with the columns that the source has now. Fails if its rows would read differently, or if it would lose a column
-     * whose position in the source is not among the cascading ones. A column stays unsampled while any listed time lacks it.
+     * whose position in the source is not among the cascading ones.
      */
     static TableDescriptor following(TableDescriptor history, TableDescriptor source, List<Integer> cascading) {
         SchemaDescriptor before = history.getSchema();
@@ -75,18 +75,23 @@ public final class HistoryColumns {
             }
         }
         TableDescriptor.Builder changed = history.toBuilder().setSchema(after);
-        List<Integer> cellColumns = Messages.schema(after).valueColumns();
-        history.getHistory().getTimesList().stream()
-                .map(TableHistory.Time::getUnsampledCells)
-                .distinct()
-                .flatMapToInt(cells -> new CellSet(cells).stream())
-                .forEach(cell -> changed.getSchemaBuilder()
-                        .getColumnsBuilder(cellColumns.get(cell))
-                        .setUnsampled(true));
         source.getColumnsAddedVersionMap()
                 .forEach((position, version) -> changed.putColumnsAddedVersion(position + 1, version));
         source.getColumnsRenamedMicrosMap()
                 .forEach((position, start) -> changed.putColumnsRenamedMicros(position + 1, start));
+        return withUnsampledOfItsTimes(changed.build());
+    }
+
+    /** A column stays unsampled while any listed time lacks it. */
+    static TableDescriptor withUnsampledOfItsTimes(TableDescriptor history) {
+        TableDescriptor.Builder changed = history.toBuilder();
+        history.getHistory().getTimesList().stream()
+                .map(TableHistory.Time::getUnsampledCells)
+                .distinct()
+                .flatMapToInt(cells -> new CellSet(cells).stream())
+                .map(cell -> Messages.schema(history.getSchema()).valueColumns().get(cell))
+                .forEach(position ->
+                        changed.getSchemaBuilder().getColumnsBuilder(position).setUnsampled(true));
         return changed.build();
     }
 

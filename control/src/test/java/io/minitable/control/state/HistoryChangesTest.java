@@ -3,6 +3,7 @@ package io.minitable.control.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.core.Build;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
@@ -19,11 +20,14 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.KeptLimits;
 import io.minitable.rpc.cluster.KeptTimes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The history is due every 100 µs, from 150 on, and keeps its times for 200 µs. */
 class HistoryChangesTest {
@@ -31,25 +35,35 @@ class HistoryChangesTest {
 
     private final Random random = new Random(1);
     private ControlState state = new ControlState();
+    private ControlState beforeTheHistory = state;
 
     @BeforeEach
     void keepAHistory() throws Exception {
         takeOver(1, 0);
         assertThat(apply(ControlCommand.newBuilder()
-                        .setRaiseClusterVersion(VersionState.newBuilder().setActive(6))))
+                        .setRaiseClusterVersion(VersionState.newBuilder().setActive(Build.NEWEST.number()))))
                 .isEmpty();
-        CreateTable.Builder source = CreateTable.newBuilder()
-                .setName("docs")
+        assertThat(change(CatalogChange.newBuilder().setCreateTable(creation("docs")), 0))
+                .isEmpty();
+        beforeTheHistory = copyOfState();
+        createHistory();
+    }
+
+    private static CreateTable.Builder creation(String name) {
+        return CreateTable.newBuilder()
+                .setName(name)
                 .setSchema(Messages.of(TableSchema.of(
                         List.of(Column.of("id", ColumnType.BIGINT), Column.of("size", ColumnType.BIGINT)), "id")));
-        assertThat(change(CatalogChange.newBuilder().setCreateTable(source), 0)).isEmpty();
-        source.setName("past")
-                .getHistoryBuilder()
+    }
+
+    private void createHistory() throws InvalidProtocolBufferException {
+        CreateTable.Builder history = creation("past");
+        history.getHistoryBuilder()
                 .setSource("docs")
                 .setRate("1%")
                 .setEveryMicros(100)
                 .setKeepMicros(200);
-        assertThat(change(CatalogChange.newBuilder().setCreateTable(source), 150))
+        assertThat(change(CatalogChange.newBuilder().setCreateTable(history), 150))
                 .isEmpty();
     }
 
@@ -168,7 +182,7 @@ class HistoryChangesTest {
     }
 
     @Test
-    void ifBothSidesWentOnOnlyTheTimesThatNeitherGaveUpStay() throws Exception {
+    void ifBothSidesWentOnTheTimesOfBothStayListed() throws Exception {
         keep(160);
         assertThat(begin(200)).isEmpty();
         ControlState copy = copyOfState();
@@ -180,8 +194,81 @@ class HistoryChangesTest {
         goBackTo(copy);
         keep(250);
         recall(lost);
-        assertThat(times()).containsExactly(160L, 250L, 300L);
+        assertThat(times()).containsExactly(160L, 200L, 250L, 300L);
         assertThat(finish(400)).isEqualTo(OVERTAKEN);
+    }
+
+    @Test
+    void aTurnBeforeTheFirstReminderForgetsNeitherTimesNorALongerKeep() throws Exception {
+        keep(160);
+        assertThat(begin(200)).isEmpty();
+        ControlState copy = copyOfState();
+        assertThat(finish(200)).isEmpty();
+        reschedule(kept().history().toBuilder().setKeepMicros(10_000).build(), 210);
+        keep(300);
+        keep(400);
+        Catalog lost = state.catalog();
+
+        goBackTo(copy);
+        assertThat(begin(500)).isEmpty();
+        recall(lost);
+        keep(600);
+
+        assertThat(times()).containsExactly(160L, 200L, 300L, 400L, 600L);
+    }
+
+    @Test
+    void aLateReminderBringsNoExpiredTimeBack() throws Exception {
+        ControlState copy = copyOfState();
+        keep(160);
+        Catalog early = state.catalog();
+        for (long asOf : List.of(200L, 300L, 400L, 500L)) {
+            keep(asOf);
+        }
+        Catalog late = state.catalog();
+
+        goBackTo(copy);
+        recall(late);
+        recall(early);
+
+        assertThat(times()).containsExactly(300L, 400L, 500L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatIsOutOfServiceGetsItsTimesFromEveryReminder(boolean latestComesFirst) throws Exception {
+        long id = history().id();
+        keep(160);
+        List<Catalog> reminders = new ArrayList<>(List.of(state.catalog()));
+        keep(200);
+        keep(300);
+        reminders.add(state.catalog());
+
+        goBackTo(beforeTheHistory);
+        for (Catalog remembered : latestComesFirst ? reminders.reversed() : reminders) {
+            recall(remembered);
+        }
+
+        assertThat(state.catalog().requireKeptTable(id).getTable().getHistory().getTimesList())
+                .extracting(Time::getAsOf)
+                .containsExactly(160L, 200L, 300L);
+    }
+
+    @Test
+    void oneThatIsRecoveredBesideANewOneIsStopped() throws Exception {
+        long id = history().id();
+        Catalog lost = state.catalog();
+        goBackTo(beforeTheHistory);
+        recall(lost);
+        createHistory();
+
+        ControlCommand.Builder recovery = ControlCommand.newBuilder();
+        recovery.getRestoreTableBuilder().getTableBuilder().setTableId(id).setName("former");
+        assertThat(apply(recovery)).isEmpty();
+
+        assertThat(KeptTimes.of(state.catalog().requireTable("former")).isStopped())
+                .isTrue();
+        assertThat(kept().isStopped()).isFalse();
     }
 
     private ControlState copyOfState() throws InvalidProtocolBufferException {

@@ -161,7 +161,7 @@ final class BackupPlanner {
     private static TableDescriptor.Builder withoutHistorysVersion(Catalog.Table table) {
         TableDescriptor.Builder definition = table.descriptor().toBuilder();
         if (table.isHistory()) {
-            definition.getHistoryBuilder().clearVersion();
+            definition.getHistoryBuilder().clearVersion().clearScheduledVersion();
         }
         return definition;
     }

@@ -170,6 +170,16 @@ public record KeptTimes(TableHistory history) {
         return history.getKeepMicros() / history.getEveryMicros();
     }
 
+    /** How many of the oldest {@link #times} are to expire. Age alone would let one leap of the clock, or a long outage, erase all. */
+    public int expiredCount() {
+        List<Time> times = times();
+        long newest = times.isEmpty() ? 0 : periodOf(times.getLast().getAsOf());
+        return (int) times.stream()
+                .limit(Math.max(0, times.size() - periodsKept()))
+                .filter(time -> periodOf(time.getAsOf()) + history.getEveryMicros() + history.getKeepMicros() <= newest)
+                .count();
+    }
+
     /** When each time was due whose period has ended without one by this moment, as far back as times are kept. */
     public List<Long> missedBy(long micros) {
         long every = history.getEveryMicros();
