@@ -58,6 +58,7 @@ public final class CommitAttempt {
     private @Nullable StagedParts parts;
     private @Nullable MinitableException failure;
     private long bytesInFlight;
+    private boolean hasStaged;
     private boolean isCommitting;
     private boolean isAborted;
 
@@ -162,9 +163,16 @@ public final class CommitAttempt {
         staged = ready;
     }
 
-    private StagedParts parts() {
+    /** Ends it, and gives a {@link RestartCommitException} if another attempt may follow. On the loop only. */
+    MinitableException giveUpLocks() {
+        MinitableException known = parts().failure();
+        return end(known == null ? RestartCommitException.deadlock() : known);
+    }
+
+    /** On the loop only. */
+    StagedParts parts() {
         if (parts == null) {
-            parts = new StagedParts(coordinator, history.newId(coordinator));
+            parts = new StagedParts(coordinator, history, history.newId(coordinator));
         }
         return parts;
     }
@@ -223,6 +231,7 @@ public final class CommitAttempt {
     private CompletableFuture<List<StageResult>> stageNow(List<TableWrite> writes) {
         long bytes = writes.stream().mapToLong(each -> each.write().bytes()).sum();
         bytesInFlight += bytes;
+        hasStaged = true;
         CompletableFuture<List<StageResult>> results =
                 parts().whileOpen(ready.thenCompose(_ -> prepare(writes)).thenCompose(_ -> deliver(writes)));
         staged = CompletableFuture.allOf(staged, results);
@@ -235,7 +244,11 @@ public final class CommitAttempt {
         });
     }
 
+    /** A transaction's session has settled its own earlier writes, and those of other sessions may be waiting for its locks. */
     private CompletableFuture<Void> prepare(List<TableWrite> writes) {
+        if (history.keepsLocks() && !writes.isEmpty()) {
+            return coordinator.learnTime(writes.getFirst());
+        }
         return writes.isEmpty()
                 ? Futures.done()
                 : EarlierWrites.await(
@@ -247,7 +260,8 @@ public final class CommitAttempt {
         StagedParts open = parts();
         open.noteGiven(writes.size());
         Stage stage = history.newStage(open.id, coordinator.writer()).build();
-        return open.whileOpen(new StageDelivery(coordinator, open, stage, writes, (_, _) -> {}).start());
+        return open.whileOpen(new StageDelivery(coordinator, open, stage, writes, (_, _) -> {})
+                .start(history.keepsLocks() ? Patience.FOR_DECIDED : Patience.BY_AGE));
     }
 
     private CompletableFuture<CommitResult> commitAt(List<TableWrite> lastBatch, @Nullable CommitHome home) {
@@ -255,7 +269,7 @@ public final class CommitAttempt {
         return run(() -> {
             requireNotCommitting();
             isCommitting = true;
-            boolean isAll = parts == null && home == null && !writes.isEmpty() && !history.hasRestarted();
+            boolean isAll = home == null && !writes.isEmpty() && !hasStaged && !history.hasRestarted();
             return (isAll ? commitAtOnce(writes) : commitInSteps(writes, home)).thenApply(result -> {
                 isCommitting = false;
                 if (result instanceof CommitResult.Committed) {
@@ -275,7 +289,11 @@ public final class CommitAttempt {
                     if (timestamp.isPresent()) {
                         return CompletableFuture.completedFuture(new CommitResult.Committed(timestamp.getAsLong()));
                     }
-                    parts = null;
+                    if (!parts().hasLocks() || !history.keepsLocks()) {
+                        parts = null;
+                    } else if (parts().decision() != null) {
+                        throw RestartCommitException.decidedLate();
+                    }
                     requireNotAborted();
                     return commitInSteps(writes, null);
                 });

@@ -13,7 +13,8 @@ final class CommitHistory {
     /** The lead has long reached its limit by then. */
     private static final int MAX_OTHER_RESTARTS = 12;
 
-    private long identity;
+    private boolean keepsLocks;
+    private volatile long identity;
     private long beganAt;
     private long lastEarlierWrite = -1;
     private int conflicts;
@@ -21,6 +22,27 @@ final class CommitHistory {
     private int misses;
     private long attemptNanos;
     private long slowNanos;
+
+    /** For an {@link OpenCommit}. */
+    static CommitHistory keepingLocks() {
+        var history = new CommitHistory();
+        history.keepsLocks = true;
+        return history;
+    }
+
+    /** Whether it has locked its keys before it stages their writes, and relies on those locks. */
+    boolean keepsLocks() {
+        return keepsLocks;
+    }
+
+    /** The high half of its ids, or 0 before the first. Any thread may ask. */
+    long identity() {
+        return identity;
+    }
+
+    long beganAt() {
+        return beganAt;
+    }
 
     /** A process that was restored with its memory must not use an id again, so random numbers will not do. */
     CommitId newId(Coordinator coordinator) {

@@ -6,10 +6,16 @@ import io.minitable.protocol.CommitKeys;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Hold;
+import io.minitable.protocol.LockWait;
+import io.minitable.protocol.LockWaitList;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holds has the attempts that are between their holds and their decision. Parts that are only staged do not count.
  * @param lists has a program's commits from their first request to their answer. A gateway has no more commits than sessions.
+ * @param locking has the attempts that have locks or wait for some, until they are decided
  */
 record Coordinator(
-        Environment environment, Servers servers, Writer writer, Lead lead, CommitWindow holds, CommitWindow lists) {
+        Environment environment,
+        Servers servers,
+        Writer writer,
+        Lead lead,
+        CommitWindow holds,
+        CommitWindow lists,
+        Set<StagedParts> locking) {
     /** It only bounds how long a home keeps the record of an abort, since parts stop waiting much sooner. */
     private static final long DEADLINE_MICROS = 30_000_000;
 
@@ -31,7 +44,8 @@ record Coordinator(
                 writer,
                 lead,
                 new CommitWindow(environment.loop(), () -> 0),
-                new CommitWindow(environment.loop(), lead::usualMicros));
+                new CommitWindow(environment.loop(), lead::usualMicros),
+                new LinkedHashSet<>());
     }
 
     Loop loop() {
@@ -40,6 +54,16 @@ record Coordinator(
 
     Duration timeout() {
         return writer.timeout();
+    }
+
+    /** An open commit's table locks and row locks count as one. */
+    LockWaitList lockWaits() {
+        Map<Long, LockWait.Builder> byId = new LinkedHashMap<>();
+        locking.forEach(parts -> parts.describeWaits(byId.computeIfAbsent(
+                parts.id.getHigh(), id -> LockWait.newBuilder().setId(id))));
+        LockWaitList.Builder list = LockWaitList.newBuilder();
+        byId.values().forEach(list::addWaits);
+        return list.build();
     }
 
     /** Completes once the client knows roughly what time it is, for which it may have to ask the write's tablet. */

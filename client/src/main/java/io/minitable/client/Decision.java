@@ -190,11 +190,11 @@ final class Decision {
                 && Messages.range(answer.getKeys()).encloses(keys);
     }
 
-    /** A whole commit has no parts, so its home waits for no word of them. */
+    /** A whole commit stages no rows, so its home waits for no word of its parts. */
     private CompletableFuture<Void> reportAllTold() {
         CommitStep step =
                 parts.newStep().setAllTold(AllTold.getDefaultInstance()).build();
-        return home instanceof AtKey tablet && parts.hasLocks()
+        return home instanceof AtKey tablet && parts.tally().keys() > 0
                 ? tablet.take(step, coordinator.timeout()).thenRun(() -> {})
                 : Futures.done();
     }

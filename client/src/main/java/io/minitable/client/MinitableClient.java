@@ -4,6 +4,7 @@ import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
+import io.minitable.protocol.LockWaitList;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Environment;
@@ -173,6 +174,16 @@ public final class MinitableClient implements AutoCloseable {
     /** For a gateway. Begins a commit of any size. It costs nothing until it is given writes. */
     public CommitAttempt beginCommit() {
         return new CommitAttempt(coordinator, new CommitHistory());
+    }
+
+    /** For a gateway. Begins a commit that locks its keys as it goes. */
+    public OpenCommit openCommit() {
+        return new OpenCommit(coordinator);
+    }
+
+    /** For a gateway. Its commits that have locks or wait for some. */
+    public CompletableFuture<LockWaitList> lockWaits() {
+        return coordinator.loop().submit(() -> CompletableFuture.completedFuture(coordinator.lockWaits()));
     }
 
     /**

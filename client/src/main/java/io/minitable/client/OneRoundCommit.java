@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CommitState;
@@ -23,7 +24,15 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
     /** Gives the commit's timestamp, or none if nothing was written and the writes should go in steps. */
     CompletableFuture<OptionalLong> start() {
         return parts.whileOpen(BatchShape.of(writes, coordinator))
-                .thenCompose(shape -> shape.fitsOneRound() ? sendInTurn(shape) : noCommit());
+                .thenCompose(shape -> shape.fitsOneRound() && fitsLocks(shape) ? sendInTurn(shape) : noCommit());
+    }
+
+    /** An attempt that has locked its keys already can only be whole, in the place of those locks. */
+    private boolean fitsLocks(BatchShape shape) {
+        return !parts.hasLocks()
+                || (shape.parts() == 1
+                        && parts.locksOfWhole(shape.home()).isPresent()
+                        && Gate.TRANSACTION_LOCKS.isOpenAt(coordinator.writer().clusterVersion()));
     }
 
     /** A whole commit holds nothing. */
@@ -38,11 +47,10 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
         Hold hold =
                 coordinator.hold(shape.home(), coordinator.lead().micros(shape.parts(), writes.size(), 0, history, 0));
         var decision = new Decision(coordinator, history, parts, hold, new Decision.AtKey(shape.home()));
-        Stage stage = history.newStage(parts.id, coordinator.writer())
-                .setHold(hold)
-                .setWhole(shape.parts() == 1)
-                .build();
-        return stage.getWhole() ? sendWhole(stage, decision) : sendParts(stage, decision);
+        Stage.Builder stage =
+                history.newStage(parts.id, coordinator.writer()).setHold(hold).setWhole(shape.parts() == 1);
+        parts.locksOfWhole(shape.home()).ifPresent(stage::setLocks);
+        return stage.getWhole() ? sendWhole(stage.build(), decision) : sendParts(stage.build(), decision);
     }
 
     private CompletableFuture<OptionalLong> sendParts(Stage stage, Decision decision) {
@@ -61,6 +69,9 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
         return delivery.start()
                 .handle((_, trouble) -> {
                     if (trouble != null && !delivery.isInDoubt()) {
+                        if (stage.hasLocks()) {
+                            parts.giveUp(RestartCommitException.lostRows());
+                        }
                         return abandonAfter(trouble);
                     }
                     return answers.isEmpty() || answers.getLast().getOutcome().getKind() == CommitOutcome.Kind.UNDECIDED

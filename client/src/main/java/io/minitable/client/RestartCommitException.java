@@ -2,6 +2,7 @@ package io.minitable.client;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ public final class RestartCommitException extends MinitableException {
 
     static RestartCommitException behind(CompletableFuture<Void> earlierWrites) {
         return new RestartCommitException("an earlier write to one of its rows is waiting", null, earlierWrites);
+    }
+
+    static RestartCommitException deadlock() {
+        return new RestartCommitException("it kept waiting for others that waited for it", null, Futures.done());
     }
 
     static RestartCommitException lostRows() {

@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitId;
@@ -15,10 +16,12 @@ import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * sequence numbers of single writes.
  *
  * <p>Of two commits that want a key, the older waits and the younger gives up its locks. So no two wait for each other, and the oldest
- * never starts again. On the loop only.
+ * never starts again. An {@link OpenCommit} has another {@link Patience}. On the loop only.
  */
 final class StageDelivery {
     private static final Duration LONGEST_LOCK_PAUSE = Duration.ofMillis(20);
@@ -39,6 +42,10 @@ final class StageDelivery {
     private final Listener listener;
     private final List<StageResult> results;
     private final CompletableFuture<List<StageResult>> done = new CompletableFuture<>();
+    /** Those that have met a lock, by their first write. */
+    private final Set<Integer> waiting = new HashSet<>();
+
+    private Patience patience = Patience.BY_AGE;
     private int unanswered;
     private int attemptCount;
     private long lateAtMicros;
@@ -71,8 +78,15 @@ final class StageDelivery {
         this.unanswered = writes.size();
     }
 
+    /** As the other {@code start}. Cancelling the result ends its waits. */
+    CompletableFuture<List<StageResult>> start(Patience given) {
+        patience = given;
+        return start();
+    }
+
     /** Gives a result for each write. A stage that also holds fails unless each tablet takes all its writes in one request. */
     CompletableFuture<List<StageResult>> start() {
+        done.whenComplete((_, _) -> waiting.forEach(first -> parts.waitFor(waiterOf(first), List.of())));
         Map<Long, List<Integer>> byTable = new LinkedHashMap<>();
         for (int i = 0; i < writes.size(); i++) {
             byTable.computeIfAbsent(writes.get(i).table().id(), _ -> new ArrayList<>())
@@ -96,6 +110,10 @@ final class StageDelivery {
                 indexes,
                 new Attempts<>(coordinator.servers(), table.session().steps().routes(), coordinator.timeout()),
                 lockWait);
+    }
+
+    private Object waiterOf(int firstIndex) {
+        return Map.entry(this, firstIndex);
     }
 
     private Write write(int index) {
@@ -200,7 +218,14 @@ final class StageDelivery {
         Writer writer = coordinator.writer();
         WriteRequest.Builder message = WriteRequest.newBuilder()
                 .setTableId(request.table.id())
-                .setStage(stage.toBuilder().setWaitsFor(waitsFor()))
+                .setStage(stage.toBuilder()
+                        // A first refusal comes at once, and tells whom it waits for.
+                        .setWaitsFor(
+                                patience == Patience.FOR_ALL && request.lockWait == null
+                                        ? Stage.Rivals.DECIDED
+                                        : waitsFor())
+                        .setHasLocksInTable(Gate.TRANSACTION_LOCKS.isOpenAt(writer.clusterVersion())
+                                && parts.hasLocksIn(request.table.id())))
                 .setAfterTimestamp(writer.latestTimestamp())
                 .setFirstSentTimestamp(Math.max(1, writer.latestTimestamp()))
                 .setFollowsCatalog(writer.servesSessions())
@@ -215,6 +240,16 @@ final class StageDelivery {
     }
 
     private void take(Routes.Route route, Request request, WriteResponse response) {
+        int first = request.indexes.getFirst();
+        if (!done.isDone() && (response.getLockedKeysCount() > 0 || waiting.contains(first))) {
+            waiting.add(first);
+            parts.waitFor(
+                    waiterOf(first),
+                    response.getLockedKeysList().stream()
+                            .filter(lock -> !lock.getDecided())
+                            .map(LockedKey::getCommit)
+                            .toList());
+        }
         if (response.hasStaged()) {
             coordinator.writer().saw(response.getStaged().getTime());
             listener.hear(request.table.id(), response.getStaged());
@@ -273,10 +308,10 @@ final class StageDelivery {
 
     /** Parts that are held must not wait for long, whoever is older. */
     private Stage.Rivals waitsFor() {
-        if (stage.hasHold()) {
+        if (stage.hasHold() || patience == Patience.FOR_DECIDED) {
             return Stage.Rivals.DECIDED;
         }
-        return parts.mayHaveOtherLocks() ? Stage.Rivals.YOUNGER : Stage.Rivals.ANY;
+        return patience == Patience.BY_AGE && parts.mayHaveOtherLocks() ? Stage.Rivals.YOUNGER : Stage.Rivals.ANY;
     }
 
     private boolean mayWaitFor(LockedKey lock) {

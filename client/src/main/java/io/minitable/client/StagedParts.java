@@ -9,8 +9,11 @@ import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Hold;
+import io.minitable.protocol.LockWait;
+import io.minitable.protocol.Stage;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -46,6 +50,7 @@ final class StagedParts {
     private static final int ROUND_TRIPS_A_LEAD = 4;
 
     private final Coordinator coordinator;
+    private final CommitHistory history;
     private final Map<Place, Part> parts = new LinkedHashMap<>();
 
     @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
@@ -57,6 +62,10 @@ final class StagedParts {
     /** Completes once the outcome stands, and fails once it is given up. */
     private final CompletableFuture<Void> decided = new CompletableFuture<>();
 
+    /** By whatever waits, the commits that were in its way when it last asked. */
+    private final Map<Object, List<CommitId>> rivals = new LinkedHashMap<>();
+
+    private long lastOtherCommitAt;
     private long renewalCount;
     private Tally tally = Tally.NONE;
     private long writesGiven;
@@ -65,10 +74,16 @@ final class StagedParts {
     private @Nullable MinitableException failure;
     private @Nullable Decision decision;
 
-    private record Place(long tableId, long tabletId) {}
+    /** A table lock knows a tablet only by its keys, and rows only by its id. */
+    private record Place(long tableId, long tabletId, KeyRange keys) {}
 
     private static final class Part {
         final CommitSteps steps;
+        final long madeAt;
+
+        /** The latest time at which its tablet still had it. */
+        long confirmedAt;
+
         KeyRange keys;
         long stagedKeys;
         boolean isRenewing;
@@ -76,7 +91,8 @@ final class StagedParts {
         /** The number of its latest renewal among those of the commit. */
         long renewal;
 
-        Part(CommitSteps steps, KeyRange keys) {
+        Part(CommitSteps steps, KeyRange keys, long madeAt) {
+            this.madeAt = madeAt;
             this.steps = steps;
             this.keys = keys;
         }
@@ -92,9 +108,11 @@ final class StagedParts {
         }
     }
 
-    StagedParts(Coordinator coordinator, CommitId id) {
+    StagedParts(Coordinator coordinator, CommitHistory history, CommitId id) {
         this.coordinator = coordinator;
+        this.history = history;
         this.id = id;
+        decided.whenComplete((_, _) -> coordinator.locking().remove(this));
     }
 
     /** Of two writes, the one whose key makes the better home. A silent home stops the watermarks of all the commit's tables anyway. */
@@ -115,21 +133,42 @@ final class StagedParts {
         return !parts.isEmpty();
     }
 
+    boolean hasLocksIn(long tableId) {
+        return parts.keySet().stream().anyMatch(place -> place.tableId == tableId);
+    }
+
+    /** Notes whom a request waits for, until the next call with the same waiter. */
+    void waitFor(Object waiter, List<CommitId> commits) {
+        if (commits.isEmpty()) {
+            rivals.remove(waiter);
+        } else if (!decided.isDone()) {
+            rivals.put(waiter, commits);
+            coordinator.locking().add(this);
+        }
+    }
+
+    void describeWaits(LockWait.Builder wait) {
+        wait.setBeganAt(history.beganAt()).setHasLocks(wait.getHasLocks() || hasLocks());
+        rivals.values().stream()
+                .flatMap(List::stream)
+                .map(CommitId::getHigh)
+                .filter(rival -> rival != id.getHigh())
+                .distinct()
+                .forEach(wait::addRivals);
+    }
+
+    /** Takes a tablet's answer to the step that locks it whole. */
+    void addTableLock(Table table, CommitState state) {
+        KeyRange range = Messages.range(state.getKeys());
+        var _ = open(table, new Place(table.id(), 0, range), range, state);
+    }
+
     /** Takes a tablet's answer to a stage: the writes that it has judged, and their results. */
     void add(Table table, long tabletId, List<Write> writes, List<Long> results, CommitState state) {
-        KeyRange range = Write.span(writes);
-        CommitSteps steps = table.session().steps();
-        if (failure != null) {
-            var _ = steps.tell(range, id, ABORTED, coordinator.timeout());
+        Part part = open(table, new Place(table.id(), tabletId, KeyRange.ALL), Write.span(writes), state);
+        if (part == null) {
             return;
         }
-        if (decision != null) {
-            throw new IllegalStateException("rows were staged after the decision was asked for");
-        }
-        Part part = parts.computeIfAbsent(new Place(table.id(), tabletId), _ -> new Part(steps, range));
-        part.keys = new KeyRange(
-                Collections.min(List.of(part.keys.start(), range.start())),
-                Collections.max(List.of(part.keys.end(), range.end())));
         long count = 0;
         long hashSum = 0;
         for (int i = 0; i < writes.size(); i++) {
@@ -142,9 +181,86 @@ final class StagedParts {
         }
         part.stagedKeys += count;
         tally = tally.plus(count, hashSum, state.getPartMadeAt());
+    }
+
+    /** The part that has these keys now. Null if the attempt has been given up. */
+    private @Nullable Part open(Table table, Place place, KeyRange range, CommitState state) {
+        CommitSteps steps = table.session().steps();
+        if (failure != null) {
+            var _ = steps.tell(range, id, ABORTED, coordinator.timeout());
+            return null;
+        }
+        if (decision != null) {
+            throw new IllegalStateException("rows were staged after the decision was asked for");
+        }
+        Part part = parts.computeIfAbsent(place, _ -> new Part(steps, range, state.getPartMadeAt()));
+        part.keys = new KeyRange(
+                Collections.min(List.of(part.keys.start(), range.start())),
+                Collections.max(List.of(part.keys.end(), range.end())));
         if (renewals == null) {
             renewals = coordinator.loop().every(RENEWAL_INTERVAL, this::renewAtEachServer);
+            coordinator.locking().add(this);
         }
+        lastOtherCommitAt =
+                Math.max(lastOtherCommitAt, state.getLastCommitAt() == 0 ? Long.MAX_VALUE : state.getLastCommitAt());
+        return checkLocks(part, List.of(state)) ? part : null;
+    }
+
+    /** The sums miss keys that are only locked. So an attempt that relies on those is given up unless their part is still the one that it made. */
+    private boolean checkLocks(Part part, List<CommitState> states) {
+        if (history.keepsLocks() && states.stream().anyMatch(state -> state.getPartMadeAt() != part.madeAt)) {
+            giveUp(RestartCommitException.lostRows());
+            return false;
+        }
+        part.confirmedAt = Math.max(
+                part.confirmedAt,
+                states.stream().mapToLong(CommitState::getTime).min().orElse(0));
+        return true;
+    }
+
+    /** Asks every part whether it is still there. One that is silent counts as lost. */
+    CompletableFuture<Boolean> confirm() {
+        CommitStep step = newStep().setRenew(Empty.getDefaultInstance()).build();
+        return Futures.all(List.copyOf(parts.values()).stream()
+                        .map(part -> part.steps
+                                .over(part.keys, step, coordinator.timeout())
+                                .thenApply(states -> checkLocks(part, states)))
+                        .toList())
+                .handle((_, silence) -> silence == null && failure == null);
+    }
+
+    /** A time at which it still had all its parts. */
+    long confirmedAt() {
+        return parts.values().stream().mapToLong(part -> part.confirmedAt).min().orElse(Long.MAX_VALUE);
+    }
+
+    long latestAnswerAt() {
+        return parts.values().stream().mapToLong(part -> part.confirmedAt).max().orElse(0);
+    }
+
+    /** When another commit last took effect on one of its tablets, at the latest. */
+    long lastOtherCommitAt() {
+        return lastOtherCommitAt;
+    }
+
+    /** Drops its parts in other tables. They must have only locks. */
+    void keepOnly(Set<Long> tableIds) {
+        var _ = tell(ABORTED, (tableId, _) -> tableIds.contains(tableId));
+        parts.keySet().removeIf(place -> !tableIds.contains(place.tableId));
+    }
+
+    /** What a whole commit of these writes must find, if all its locks are on their tablet and it has staged no row. */
+    Optional<Stage.Locks> locksOfWhole(TableWrite home) {
+        return parts.values().stream()
+                .findFirst()
+                .filter(_ -> parts.size() == 1 && tally.keys() == 0)
+                .filter(part -> part.tableId() == home.table().id()
+                        && part.keys.contains(home.write().key())
+                        && part.steps.routes().pieces(part.keys).size() == 1)
+                .map(part -> Stage.Locks.newBuilder()
+                        .setMadeAt(part.madeAt)
+                        .setKeys(Messages.of(part.keys))
+                        .build());
     }
 
     /**
@@ -169,7 +285,7 @@ final class StagedParts {
         CommitStep step = newStep().setRenew(Empty.getDefaultInstance()).build();
         part.steps.over(part.keys, step, RENEWAL_TIMEOUT).whenComplete((states, silence) -> {
             part.isRenewing = false;
-            if (silence != null) {
+            if (silence != null || !parts.containsValue(part) || !checkLocks(part, states)) {
                 return;
             }
             if (states.stream().mapToLong(CommitState::getStagedKeys).sum() < expected) {
@@ -214,7 +330,10 @@ final class StagedParts {
         for (Part part : List.copyOf(parts.values())) {
             answers.add(whileOpen(part.steps
                     .over(part.keys, step, coordinator.timeout())
-                    .thenAccept(states -> states.forEach(state -> holds.add(part.tableId(), state)))));
+                    .thenAccept(states -> {
+                        boolean _ = checkLocks(part, states);
+                        states.forEach(state -> holds.add(part.tableId(), state));
+                    })));
         }
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
     }

@@ -5,6 +5,9 @@ package io.minitable.core;
  * deleted once {@link Build#oldest} has reached its version.
  */
 public enum Gate {
+    /** Locks on whole tables, whole commits in the place of their own locks, and gateways that ask each other who waits. */
+    TRANSACTION_LOCKS(7),
+
     /** A part that is aborted in doubt is dropped before its rows are set aside, and small ones share a file. */
     LOGGED_DOUBTS(7),
 

@@ -13,6 +13,7 @@ import io.minitable.gateway.peers.Gateways;
 import io.minitable.gateway.peers.RecentHistograms;
 import io.minitable.gateway.session.SessionRegistry;
 import io.minitable.gateway.statement.Controllers;
+import io.minitable.gateway.statement.Deadlocks;
 import io.minitable.gateway.statement.GatewayMeters;
 import io.minitable.gateway.statement.KeyChecks;
 import io.minitable.gateway.statement.KeyLocks;
@@ -83,6 +84,7 @@ public final class GatewayRole implements Role {
                 environment.memory(),
                 new SendWindows(System::nanoTime, changesBytes),
                 new KeyLocks(),
+                new Deadlocks(environment, cluster, client, gateways),
                 open,
                 new TemporaryTables(environment, cluster),
                 new KeyChecks(environment, cluster),

@@ -90,6 +90,8 @@ final class AddedKey {
                     "Stop that history and rename it, or drop it.");
         });
 
+        // The copy may take longer than writers would wait.
+        context.held().locks().keepFirstTables(0);
         context.awaitEarlierWrites();
         try (var hidden = new HiddenTables(context)) {
             long successorId = hidden.create(ControlClient.creation(table.name(), keyed, List.of(), List.of()), table)

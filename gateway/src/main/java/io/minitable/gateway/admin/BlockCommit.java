@@ -30,13 +30,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/**
- * The commit of a block. It checks that the block's tables and rights are still what its statements saw, and then commits its definitions
- * and rows atomically. Until an upgrade from 0.5 is finished there are no atomic commits, and only a block that {@link RowByRowCommit} takes
- * can be committed.
- */
+/** The commit of a transaction. It checks that its tables and rights are still what its statements saw, and then commits its definitions and rows atomically. */
 public final class BlockCommit {
     private final StatementContext context;
+    private final HeldBlock block;
     private final HeldDefinitions definitions;
     private final List<Step> steps;
     private final Collection<Written> due;
@@ -46,6 +43,7 @@ public final class BlockCommit {
 
     private BlockCommit(HeldBlock block, StatementContext context) {
         this.context = context;
+        this.block = block;
         this.definitions = block.definitions();
         this.steps = definitions.steps();
         this.due = block.due().values();
@@ -64,8 +62,13 @@ public final class BlockCommit {
             return commit.write(commit.checkedCatalog());
         } catch (MinitableException failure) {
             // The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does.
-            throw failure.is(SqlState.UNDEFINED_TABLE) ? TableChange.changedMeanwhile(commit.lostTable()) : failure;
+            throw failure.is(SqlState.UNDEFINED_TABLE) ? block.changedMeanwhile(commit.lostTable()) : failure;
         }
+    }
+
+    /** The same for a query string or a pipeline. */
+    public static long runImplicit(HeldBlock block, StatementContext context) {
+        return HeldCommit.commitImplicit(() -> run(block, context));
     }
 
     private Catalog checkedCatalog() {
@@ -74,7 +77,7 @@ public final class BlockCommit {
         formerNames.forEach((id, name) -> {
             controllers.requireOutcomesIn(now, name, context.cancellation());
             if (now.table(name).filter(table -> table.id() == id).isEmpty()) {
-                throw TableChange.changedMeanwhile(name);
+                throw block.changedMeanwhile(name);
             }
         });
         for (Written written : due) {
@@ -82,7 +85,7 @@ public final class BlockCommit {
             now.table(definitions.storedIdOf(table.id()))
                     .filter(stored -> !Messages.of(stored.schema()).equals(Messages.of(table.schema())))
                     .ifPresent(altered -> {
-                        throw TableChange.changedMeanwhile(altered.name());
+                        throw block.changedMeanwhile(altered.name());
                     });
         }
         requireSameCalls(now);
@@ -103,38 +106,44 @@ public final class BlockCommit {
     }
 
     private long write(Catalog now) {
-        boolean isOneCommand = due.isEmpty() && steps.size() == 1;
-        // Only an atomic commit gives a reload's rows a time that no watermark has passed without them.
-        boolean isReload = !due.isEmpty() && steps.stream().anyMatch(Step::erases);
-        if (isOneCommand && steps.getFirst().change().hasAlterTable()) {
+        if (steps.isEmpty()) {
+            return HeldCommit.commit(
+                    context,
+                    block.locks(),
+                    due.stream().map(HeldCommit.Target::of).toList(),
+                    null);
+        } else if (due.isEmpty()
+                && steps.size() == 1
+                && steps.getFirst().change().hasAlterTable()) {
             alterAlone(steps.getFirst().change().getAlterTable(), now);
             return 0;
         }
-        boolean mayGoRowByRow =
-                (isOneCommand || !context.session().transaction().commitsAtomically())
-                        && !(isReload && hasAtomicCommits())
-                        && RowByRowCommit.takes(steps, due);
-        if (!mayGoRowByRow) {
-            return writeAtomically(now);
+        if (!Gate.NAME_INTERVALS.isOpenAt(now.clusterVersion())) {
+            requireNoRowsBesideSwap(now);
         }
-        RowByRowCommit.run(
-                context, TableChange.of(steps, now, context), due.stream().findFirst());
-        return 0;
+        requireAlterable(now);
+        try (var hidden = new HiddenTables(context)) {
+            var commit = new DefinitionsCommit(context, block, due, hidden);
+            commit.prepare(now);
+            // From here on the hidden tables keep those functions from being changed.
+            requireSameCalls(context.services().cluster().catalog());
+            return commit.commit();
+        }
     }
 
-    /** As outside a block, so that it may check the table's keys, and needs no upgrade. */
+    /** As outside a block, so that it may check the table's keys. */
     private void alterAlone(AlterTable alter, Catalog now) {
         String name = alter.getTable();
         TableSchema before = Messages.schema(alter.getBefore());
-        long id = TableChange.idByName(now, name, before);
+        long id = block.idByName(now, name, before);
         var rights = new Rights(context);
         try {
             new OldKeys(context, now.requireTable(rights.requireOwned(name)), Messages.schema(alter.getAfter()))
-                    .checkAndAlter(rights.controllers(), alter.getCascadingColumnsList());
+                    .checkAndAlter(rights.controllers(), block.locks(), alter.getCascadingColumnsList());
         } catch (MinitableException refusal) {
             boolean hasLostRace = refusal.is(SqlState.NOT_IN_PREREQUISITE_STATE)
-                    && TableChange.idByName(context.newestCatalog(), name, before) != id;
-            throw hasLostRace ? TableChange.changedMeanwhile(name) : refusal;
+                    && block.idByName(context.newestCatalog(), name, before) != id;
+            throw hasLostRace ? block.changedMeanwhile(name) : refusal;
         }
     }
 
@@ -147,7 +156,7 @@ public final class BlockCommit {
                 TableSchema before = Messages.schema(alter.getBefore());
                 long storedId = definitions.storedIdOf(step.tableId());
                 if (storedId != 0 && compared.add(storedId)) {
-                    long _ = TableChange.idByName(now, requireNonNull(formerNames.get(storedId)), before);
+                    long _ = block.idByName(now, requireNonNull(formerNames.get(storedId)), before);
                 }
                 if (!OldKeys.doubtful(before, Messages.schema(alter.getAfter())).isEmpty()) {
                     throw Errors.unsupported(
@@ -156,33 +165,6 @@ public final class BlockCommit {
                             "Nothing was written. Commit it by itself.");
                 }
             }
-        }
-    }
-
-    private boolean hasAtomicCommits() {
-        return Gate.ATOMIC_COMMITS.isOpenAt(context.services().cluster().version());
-    }
-
-    private long writeAtomically(Catalog now) {
-        if (!hasAtomicCommits()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "until the upgrade is finished, a block can change only one table, and delete none of its rows",
-                    "Nothing was written. CALL minitable.finish_upgrade(), or use autocommit.");
-        }
-        if (steps.isEmpty()) {
-            return HeldCommit.commit(
-                    context, due.stream().map(HeldCommit.Target::of).toList(), null);
-        }
-        if (!Gate.NAME_INTERVALS.isOpenAt(now.clusterVersion())) {
-            requireNoRowsBesideSwap(now);
-        }
-        requireAlterable(now);
-        try (var hidden = new HiddenTables(context)) {
-            var commit = new DefinitionsCommit(context, definitions, due, hidden);
-            commit.prepare(now);
-            // From here on the hidden tables keep those functions from being changed.
-            requireSameCalls(context.services().cluster().catalog());
-            return commit.commit();
         }
     }
 

@@ -61,16 +61,18 @@ public final class Definitions {
         return switch (definition) {
             case Statement.CreateTable create -> tables.holdable("CREATE TABLE", () -> tables.create(create));
             case Statement.CreateTableAs create -> SavedQuery.plan(create, parameters, context);
-            case Statement.DropTable drop -> tables.holdable("DROP TABLE", () -> tables.drop(drop));
-            case Statement.Truncate truncate -> tables.holdable("TRUNCATE TABLE", () -> tables.truncate(truncate));
+            case Statement.DropTable drop -> tables.locking("DROP TABLE", drop.tables(), () -> tables.drop(drop));
+            case Statement.Truncate truncate ->
+                tables.locking("TRUNCATE TABLE", truncate.tables(), () -> tables.truncate(truncate));
             case Statement.AlterTable alter -> {
                 Runnable action = () -> context.tableInCatalog(alter.table(), alter.ifExists())
                         .ifPresent(name -> tables.alter(alter, name));
-                yield tables.holdable("ALTER TABLE", action);
+                yield tables.locking("ALTER TABLE", List.of(alter.table()), action);
             }
             case Statement.Rename rename ->
-                tables.holdable(
+                tables.locking(
                         rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE",
+                        List.of(rename.relation()),
                         () -> context.tableInCatalog(rename.relation(), rename.ifExists())
                                 .ifPresent(name -> tables.rename(rename, name)));
             case Statement.CreateView create -> tables.holdable("CREATE VIEW", () -> tables.createView(create));
@@ -105,6 +107,10 @@ public final class Definitions {
             context.session().requireMayChange(needed, tag);
             action.run();
         });
+    }
+
+    private Plan locking(String tag, List<Name> relations, Runnable action) {
+        return holdable(tag, () -> TableLocks.runLocked(context, relations, action));
     }
 
     private Plan holdable(String tag, Runnable action) {
@@ -294,7 +300,8 @@ public final class Definitions {
             catalog.views().withReaders(readers).forEach(rights::requireOwned);
             new BlockCommands(context).alter(table, changes.finish(schema), cascading);
         } else {
-            new OldKeys(context, table, changes.finish(schema)).checkAndAlter(controllers, cascading);
+            new OldKeys(context, table, changes.finish(schema))
+                    .checkAndAlter(controllers, context.held().locks(), cascading);
         }
         noteCascade(catalog.views().withReaders(readers), List.of());
     }

@@ -9,9 +9,11 @@ import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.admin.HiddenTables.Hidden;
+import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldDefinitions.Step;
+import io.minitable.gateway.statement.Locks;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.write.HeldCommit;
 import io.minitable.protocol.BlockChange;
@@ -46,10 +48,14 @@ import java.util.stream.Collectors;
  */
 final class DefinitionsCommit {
     /** What the controllers say of a step that was sound when its statement ran. */
-    private static final Set<SqlState> RIVALS_DOING =
-            Set.of(SqlState.DUPLICATE_TABLE, SqlState.DEPENDENT_OBJECTS_EXIST, SqlState.WRONG_OBJECT_TYPE);
+    private static final Set<SqlState> RIVALS_DOING = Set.of(
+            SqlState.DUPLICATE_TABLE,
+            SqlState.DEPENDENT_OBJECTS_EXIST,
+            SqlState.WRONG_OBJECT_TYPE,
+            SqlState.OBJECT_IN_USE);
 
     private final StatementContext context;
+    private final Locks locks;
     private final HeldDefinitions definitions;
     private final Collection<Written> due;
     private final HiddenTables hidden;
@@ -60,10 +66,10 @@ final class DefinitionsCommit {
 
     private final Map<Long, Hidden> byFirstId = new HashMap<>();
 
-    DefinitionsCommit(
-            StatementContext context, HeldDefinitions definitions, Collection<Written> due, HiddenTables hidden) {
+    DefinitionsCommit(StatementContext context, HeldBlock block, Collection<Written> due, HiddenTables hidden) {
         this.context = context;
-        this.definitions = definitions;
+        this.locks = block.locks();
+        this.definitions = block.definitions();
         this.due = due;
         this.hidden = hidden;
         for (Step step : definitions.steps()) {
@@ -158,15 +164,19 @@ final class DefinitionsCommit {
     long commit() {
         var timestamp = new AtomicLong();
         List<HeldCommit.Target> targets = due.stream().map(this::target).toList();
+        locks.tablesQuietSince(context).ifPresent(change::setCopiedAt);
         try {
             context.session().temporaries().change(definitions.relationNames(), () -> {
                 if (change.getStepsCount() == 0) {
-                    timestamp.set(HeldCommit.commit(context, targets, null));
+                    timestamp.set(HeldCommit.commit(context, locks, targets, null));
                 } else if (targets.stream().allMatch(HeldCommit.Target::isEmpty)) {
                     context.cancellation().check();
                     context.awaitChange(new Rights(context).controllers().changeBlock(change.build()));
                 } else {
-                    decide(context, change.build(), home -> timestamp.set(HeldCommit.commit(context, targets, home)));
+                    decide(
+                            context,
+                            change.build(),
+                            home -> timestamp.set(HeldCommit.commit(context, locks, targets, home)));
                 }
             });
             return timestamp.get();

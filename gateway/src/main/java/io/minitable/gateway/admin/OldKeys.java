@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.KeyChecks;
+import io.minitable.gateway.statement.Locks;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.KeyCheck;
@@ -57,11 +58,13 @@ final class OldKeys {
     }
 
     /** Alters the table if its keys allow it. The views that read the cascading columns go with them. */
-    void checkAndAlter(ControlClient controllers, List<Integer> cascading) {
+    void checkAndAlter(ControlClient controllers, Locks locks, List<Integer> cascading) {
         if (doubtful.isEmpty()) {
             context.awaitChange(controllers.alterTable(before, after, cascading));
             return;
         }
+        // The scans may take long, and the check does not need the table's lock.
+        locks.keepFirstTables(0);
         // So that a mistaken expression, which may fit no key at all, stops no writes.
         scan();
         KeyChecks checks = context.services().keyChecks();

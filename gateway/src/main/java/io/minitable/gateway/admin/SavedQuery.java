@@ -90,7 +90,7 @@ final class SavedQuery {
             return "SELECT " + rows.count();
         }
         long toldId = new Definitions(context).create(name, schema, Map.of(), false);
-        long id = toldId != 0 ? toldId : TableChange.idByName(context.confirmedCatalog(), name, schema);
+        long id = toldId != 0 ? toldId : context.held().idByName(context.confirmedCatalog(), name, schema);
         return create.withData()
                 ? "SELECT " + rows.writeTo(new Table.Stored(create.table().name(), id, schema))
                 : "CREATE TABLE AS";

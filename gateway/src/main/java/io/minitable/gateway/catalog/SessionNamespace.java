@@ -1,8 +1,6 @@
 package io.minitable.gateway.catalog;
 
 import io.minitable.core.ClusterVersion;
-import io.minitable.core.TableSchema;
-import io.minitable.gateway.statement.HeldBlock;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.SearchPath;
 import io.minitable.gateway.statement.Services;
@@ -31,7 +29,7 @@ public final class SessionNamespace implements Namespace {
     private final SearchPath path;
     private final Instant created = Instant.now();
     private boolean hasRoutines = true;
-    private boolean keepsHeldColumns;
+
     private IntConsumer treeSizes = _ -> {};
 
     public SessionNamespace(Services services, SessionState session, Catalog catalog, Cancellation cancellation) {
@@ -54,12 +52,6 @@ public final class SessionNamespace implements Namespace {
     /** Makes this a namespace in which binding has no effects. Routines have some, such as {@code set_config}. */
     public Namespace withoutRoutines() {
         hasRoutines = false;
-        return this;
-    }
-
-    /** Makes each table that a query string or a pipeline has written keep {@linkplain HeldBlock#columnsOf the columns that it had then}. */
-    public SessionNamespace keepingHeldColumns(boolean keeps) {
-        keepsHeldColumns = keeps;
         return this;
     }
 
@@ -115,13 +107,10 @@ public final class SessionNamespace implements Namespace {
         String name = view.session().temporaries().nameOf(inCatalog).orElse(inCatalog);
         return catalogFor(inCatalog).table(inCatalog).map(table -> {
             view.services().awaitStart(table.startMicros(), view.cancellation());
-            HeldBlock held = view.session().transaction().held();
-            held.definitions().requireUnaltered(table.id(), name);
-            TableSchema schema =
-                    held.columnsOf(table.id()).filter(_ -> keepsHeldColumns).orElse(table.schema());
+            view.session().transaction().held().definitions().requireUnaltered(table.id(), name);
             return table.isHistory()
-                    ? Table.Stored.history(name, table.id(), schema)
-                    : new Table.Stored(name, table.id(), schema);
+                    ? Table.Stored.history(name, table.id(), table.schema())
+                    : new Table.Stored(name, table.id(), table.schema());
         });
     }
 

@@ -72,13 +72,13 @@ public final class CopyIn {
         this.options = CopyOptions.of(copy.options());
         // Once its rows have come, a COPY cannot start again with a newer catalog.
         Catalog newest = context.newestCatalog();
-        context.held().follow(newest);
+        context.held().requireSameTables(newest);
         Catalog.Table current = newest.requireTable(context.tableInCatalog(requireNonNull(copy.table())))
                 .requireNoHistory();
         if (!context.session().owns(current)) {
             context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
         }
-        TableSchema schema = context.held().columnsOf(current.id()).orElse(current.schema());
+        TableSchema schema = current.schema();
         List<Column> columns = schema.columns();
         this.table = new Table.Stored(copy.table().name(), current.id(), schema);
         this.names = copy.columns().isEmpty() ? usualColumns(schema) : copy.columns();
@@ -130,10 +130,7 @@ public final class CopyIn {
 
     private long run() {
         context.awaitEarlierWrites();
-        // Asking for the rows sends the earlier statements' counts.
-        if (context.held().isRevisable() || context.mustCommitBefore(context.source(table))) {
-            context.commitEarly();
-        }
+
         boolean binary = options.format() == CopyOptions.Format.BINARY;
         ByteSource bytes = new ByteSource(this::nextPiece);
         RowReader reader = binary ? new BinaryReader(bytes) : new DelimitedReader(bytes, options, names);
@@ -144,9 +141,7 @@ public final class CopyIn {
         try (NewRows rows = new NewRows(context, table)) {
             readAll(reader, binary ? Formats.BINARY : Formats.TEXT, rows);
             TableSchema now = context.definitionOf(table.id(), table.name()).schema();
-            // After earlier rows of its transaction, it counts as made before any alteration, as they do.
-            boolean isFirst = context.held().columnsOf(table.id()).isEmpty();
-            return isFirst && hasLostOnlyDefaults(now) ? writeWithDefaultsOf(now, rows) : rows.write();
+            return hasLostOnlyDefaults(now) ? writeWithDefaultsOf(now, rows) : rows.write();
         }
     }
 

@@ -1,7 +1,7 @@
 package io.minitable.gateway.login;
 
 import io.minitable.core.SqlState;
-import io.minitable.gateway.admin.ImplicitCommit;
+import io.minitable.gateway.admin.BlockCommit;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.settings.StartupSettings;
@@ -63,7 +63,7 @@ public final class Login {
                 () -> role(user, roleId),
                 database,
                 settings,
-                new Transaction(settings, memory, cluster, ImplicitCommit::run),
+                new Transaction(settings, memory, cluster, BlockCommit::runImplicit),
                 new SeenWatermark(),
                 temporaries.new OfSession(),
                 connection);

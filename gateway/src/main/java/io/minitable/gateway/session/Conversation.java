@@ -4,10 +4,12 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.HandOvers;
 import io.minitable.gateway.statement.InParallel;
+import io.minitable.gateway.statement.LocksLostException;
 import io.minitable.gateway.statement.RowSender;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementText;
+import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Formats;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Message;
@@ -15,6 +17,7 @@ import io.minitable.gateway.wire.MessageParser;
 import io.minitable.gateway.wire.Output;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.parse.Parser;
+import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import io.minitable.types.value.PgType;
@@ -24,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the messages of the simple and the extended query protocols. */
@@ -34,6 +36,9 @@ final class Conversation {
 
     /** The unnamed portal may wait for memory before it runs, and arrays take many times the bytes that they came in. */
     private static final int MAX_KEPT_UNNAMED_VALUE_BYTES = 256 << 10;
+
+    /** Each run but the last has given way to an older transaction, or met a fault. */
+    private static final int MAX_RUNS_OF_A_STRING = 100;
 
     private final Services services;
     private final SessionState session;
@@ -66,11 +71,7 @@ final class Conversation {
         this.plans = plans;
         this.series = series;
         this.bound = new BoundPortal(portals, dispatcher);
-        output.settleTagsWith(() -> {
-            if (session.transaction().held().isRevisable()) {
-                dispatcher.commitHeld();
-            }
-        });
+
         this.handOvers = new HandOvers(
                 session.settings(), message -> output.warning(new SqlState("01000"), message), this::takeOver);
     }
@@ -126,6 +127,33 @@ final class Conversation {
         } else if (statements.size() > 1) {
             session.transaction().expectMoreStatements();
         }
+        Transaction transaction = session.transaction();
+        boolean mayRunAgain =
+                transaction.isUntouched() && statements.stream().allMatch(Conversation::leavesNoTraceUntilCommit);
+        long start = output.position();
+        for (int run = 1; ; run++) {
+            try {
+                runInOrder(statements);
+                return;
+            } catch (LocksLostException lost) {
+                if (!mayRunAgain
+                        || run == MAX_RUNS_OF_A_STRING
+                        || transaction.hasWritten()
+                        || !output.takeBack(start)) {
+                    throw lost;
+                }
+                transaction.rollBack();
+            }
+        }
+    }
+
+    private static boolean leavesNoTraceUntilCommit(Statement statement) {
+        return statement instanceof Query
+                || statement instanceof Statement.Write
+                || statement instanceof Statement.Truncate;
+    }
+
+    private void runInOrder(List<Statement> statements) {
         for (int done = 0; done < statements.size(); ) {
             List<Statement> rest = statements.subList(done, statements.size());
             int together = rest.size() > 1 ? runTogether(rest.iterator()) : 0;
@@ -147,17 +175,10 @@ final class Conversation {
     private int runTogether(Iterator<Statement> statements) {
         return series.run(() -> statements.hasNext()
                 ? new WriteSeries.Candidate(
-                        new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null), this::complete)
+                        new Portal(statements.next(), Parameters.NONE, Formats.TEXT, null),
+                        output::commandComplete,
+                        !statements.hasNext())
                 : null);
-    }
-
-    /** Ends a statement's answer. While the commit may still change a count, that and all behind it wait. */
-    void complete(Supplier<String> tag) {
-        if (session.transaction().held().isRevisable()) {
-            output.commandCompleteLater(tag);
-        } else {
-            output.commandComplete(tag.get());
-        }
     }
 
     private void runAlone(Statement statement) {
@@ -284,7 +305,7 @@ final class Conversation {
         if (statement != null && !portal.hasStarted()) {
             memory.ensure(StatementMemory.toRun(statement, portal.parameterBytes()));
         }
-        boolean isLast = session.connection().peek(1).stream().anyMatch(next -> next.type() == Frame.SYNC);
+        boolean isLast = Pipeline.beginsWithSync(session.connection().peek(2));
         session.transaction().noteStatement(isLast);
         if (!isLast) {
             session.transaction().expectMoreStatements();
@@ -321,7 +342,7 @@ final class Conversation {
                 @Nullable Object[] row = portal.next();
                 if (row == null) {
                     rows.finish();
-                    complete(portal.tag(sent));
+                    output.commandComplete(portal.tag(sent));
                     return;
                 }
                 rows.add(row);

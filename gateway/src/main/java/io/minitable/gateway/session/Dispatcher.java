@@ -270,14 +270,15 @@ final class Dispatcher {
     }
 
     StatementContext context(Statement statement, Catalog catalog, Cancellation cancellation) {
-        session.transaction().held().follow(catalog);
+        if (!recovers(statement) && session.transaction().status() != Transaction.Status.FAILED) {
+            session.transaction().held().requireSameTables(catalog);
+        }
         return new StatementContext(
                 services,
                 session,
                 session.transaction()
                         .names(
                                 new SessionNamespace(services, session, catalog, cancellation)
-                                        .keepingHeldColumns(!takesEffectAtOnce(statement))
                                         .reportingTo(parts -> memory.coverTree(parts, cancellation)),
                                 catalog),
                 cancellation);

@@ -9,7 +9,6 @@ import io.minitable.gateway.wire.Output;
 import io.minitable.gateway.write.WriteGroup;
 import io.minitable.sql.syntax.Statement;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +59,14 @@ final class Pipeline {
                 > 1;
     }
 
+    /** Whether nothing but a Flush comes before the end of the pipeline. */
+    static boolean beginsWithSync(List<Frame> frames) {
+        return frames.stream()
+                .dropWhile(frame -> frame.type() == Frame.FLUSH)
+                .limit(1)
+                .anyMatch(frame -> frame.type() == Frame.SYNC);
+    }
+
     /** Runs some of the first statements, perhaps none, and returns how many. */
     int runIn(WriteSeries series) {
         try {
@@ -101,13 +108,16 @@ final class Pipeline {
             return null;
         }
         var frames = new Frames(parsed, described, framesRead);
-        return new WriteSeries.Candidate(conversation.portalOf(bind, statement), tag -> answer(frames, tag));
+        return new WriteSeries.Candidate(
+                conversation.portalOf(bind, statement),
+                tag -> answer(frames, tag),
+                beginsWithSync(waiting.subList(framesRead - 1, waiting.size())));
     }
 
     /** What one statement's frames asked for, and where they end. */
     private record Frames(@Nullable Prepared parsed, boolean described, int end) {}
 
-    private void answer(Frames frames, Supplier<String> tag) {
+    private void answer(Frames frames, String tag) {
         Output output = connection.output();
         for (; framesTaken < frames.end; framesTaken++) {
             connection.next();
@@ -121,7 +131,7 @@ final class Pipeline {
         if (frames.described) {
             output.signal(Output.Signal.NO_DATA);
         }
-        conversation.complete(tag);
+        output.commandComplete(tag);
     }
 
     private @Nullable Message read() {

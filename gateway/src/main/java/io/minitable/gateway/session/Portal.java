@@ -16,7 +16,6 @@ import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import java.lang.ref.SoftReference;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -182,9 +181,8 @@ final class Portal implements AutoCloseable {
         }
     }
 
-    Supplier<String> tag(long rowsSent) {
-        LongFunction<String> tag = requireNonNull(result).tag();
-        return () -> tag.apply(rowsSent);
+    String tag(long rowsSent) {
+        return requireNonNull(result).tag().apply(rowsSent);
     }
 
     @Override

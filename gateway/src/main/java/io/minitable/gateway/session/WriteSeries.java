@@ -34,8 +34,9 @@ final class WriteSeries {
      * A statement that has had no effect yet.
      *
      * @param onDone answers the client, given the command tag
+     * @param isLast whether it is known to end its query string or pipeline
      */
-    record Candidate(Portal portal, Consumer<Supplier<String>> onDone) {}
+    record Candidate(Portal portal, Consumer<String> onDone, boolean isLast) {}
 
     private final Services services;
     private final SessionState session;
@@ -62,6 +63,7 @@ final class WriteSeries {
             return 0;
         }
         plans.dropIfStale(services.cluster().catalog());
+        session.transaction().held().requireSameTables(services.cluster().catalog());
         var run = new Run();
         try {
             run.gather(candidates);
@@ -141,7 +143,12 @@ final class WriteSeries {
         }
 
         @Override
-        public void succeeded(int statement, Supplier<String> tag) {
+        public boolean endsTransaction() {
+            return !context.isInBlock() && members.getLast().isLast;
+        }
+
+        @Override
+        public void succeeded(int statement, String tag) {
             services.meters().statements().increment();
             services.meters().writeLatency().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             members.get(statement).onDone.accept(tag);

@@ -57,11 +57,6 @@ public final class HeldDefinitions {
         public boolean erases() {
             return tableId != 0 && !change.hasRename() && !change.hasAlterTable();
         }
-
-        /** Whether it creates, truncates or drops a table, and does nothing else. */
-        public boolean isOfOneTable() {
-            return made.isPresent() || change.hasDropTable();
-        }
     }
 
     private record Applied(Catalog base, int steps, Catalog result) {}
@@ -120,17 +115,6 @@ public final class HeldDefinitions {
 
     private static int ordinalAt(int position) {
         return FIRST_ORDINAL + position;
-    }
-
-    /** Makes its truncations mean the tables that have their names now. Returns whether one of those is another than before. */
-    public boolean follow(Catalog now) {
-        List<Step> before = List.copyOf(steps);
-        steps.replaceAll(step -> now.table(step.name())
-                .filter(_ -> step.change().hasTruncateTable() && !isHeld(step.tableId()))
-                .map(table -> new Step(step.change(), table.id(), step.made(), step.endedViews(), step.user()))
-                .orElse(step));
-        applied = null;
-        return !steps.equals(before);
     }
 
     /** The views from outside the block that it drops, renames or replaces, as it saw them. */

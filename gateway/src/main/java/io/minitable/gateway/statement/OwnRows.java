@@ -55,7 +55,7 @@ final class OwnRows implements AutoCloseable {
         this.context = context;
     }
 
-    /** Reads the rows. Fails if a block's query cannot see them, or they do not fit. An implicit block is committed instead. */
+    /** Reads the rows. Fails if the query cannot see them, or they do not fit. */
     static OwnRows of(StatementContext context, Relation query, ReadSettings reads, Purpose purpose) {
         var own = new OwnRows(context);
         try {
@@ -63,22 +63,10 @@ final class OwnRows implements AutoCloseable {
                 own.read(query, reads, purpose);
             }
         } catch (RuntimeException failure) {
-            own.giveUp(failure);
-        }
-        return own;
-    }
-
-    /** Lets the rows go. Throws the failure, unless an early commit has made them needless. */
-    void giveUp(RuntimeException failure) {
-        close();
-        if (!context.held().isImplicit()
-                || !(failure instanceof MinitableException refusal
-                        && (refusal.is(SqlState.FEATURE_NOT_SUPPORTED)
-                                || refusal.is(SqlState.OUT_OF_MEMORY)
-                                || refusal.is(SqlState.LIMIT_EXCEEDED)))) {
+            own.close();
             throw failure;
         }
-        context.commitEarly();
+        return own;
     }
 
     private void read(Relation query, ReadSettings reads, Purpose purpose) {
@@ -86,10 +74,7 @@ final class OwnRows implements AutoCloseable {
         Set<Relation.Scan> scans = new LinkedHashSet<>();
         for (Relation.Scan scan : Trees.scans(query)) {
             if (scan.table() instanceof Table.Stored table) {
-                if (context.session().transaction().isRepeatable()) {
-                    // A snapshot that began now would be without the writes, even once they have been committed.
-                    throw unseen(table, "at this isolation level");
-                } else if (HeldDefinitions.isHeld(table.id())
+                if (HeldDefinitions.isHeld(table.id())
                         || held.rowsOf(table.id()).isPresent()) {
                     scans.add(scan);
                 }
@@ -112,8 +97,6 @@ final class OwnRows implements AutoCloseable {
                 || reads.sample() != null
                 || reads.readAt().isPresent()) {
             throw unseen(table, "in a sample or at minitable.read_at");
-        } else if (held.filter(HeldRows::isRevisable).isPresent()) {
-            throw unseen(table, "while they may be computed again");
         }
         int timestamp = scan.columns().size() - 1;
         boolean showsTimestamp = purpose != Purpose.CHANGES && needs.positions().contains(timestamp);
@@ -159,7 +142,7 @@ final class OwnRows implements AutoCloseable {
 
     private static MinitableException unseen(Table.Stored table, String where) {
         return SqlState.FEATURE_NOT_SUPPORTED.error(
-                "the block's own changes to \"" + table.name() + "\" cannot be read " + where,
+                "the transaction's own changes to \"" + table.name() + "\" cannot be read " + where,
                 "They are held until COMMIT. Read the table exactly and as it is now, or commit first.");
     }
 

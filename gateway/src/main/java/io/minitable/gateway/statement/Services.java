@@ -26,6 +26,7 @@ public record Services(
         MemoryAccount memory,
         SendWindows sendWindows,
         KeyLocks keyLocks,
+        Deadlocks deadlocks,
         OpenSessions sessions,
         TemporaryTables temporaries,
         KeyChecks keyChecks,

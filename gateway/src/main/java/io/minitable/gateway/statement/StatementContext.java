@@ -154,26 +154,30 @@ public final class StatementContext {
         return new StatementContext(services, session, namespace, cancellation);
     }
 
-    /** Whether a write to this table cannot join those that a query string or a pipeline holds. */
-    public boolean mustCommitBefore(io.minitable.client.Table table) {
-        return !held().isEmpty()
-                && !isInBlock()
-                && !(session.transaction().spansStatements() && held().takes(table, services.spools()));
-    }
-
-    /** For a statement that reads these rows' commit timestamps. A block is refused if it has written one, and any other transaction commits. */
+    /** Refuses a statement that reads these rows' commit timestamps, if its transaction has written one of them. */
     public void requireCommitted(long tableId, List<Key> keys) {
-        if (!held().hasAny(tableId, keys)) {
-            return;
-        } else if (isInBlock()) {
+        if (held().hasAny(tableId, keys)) {
             throw noTimestampYet();
         }
-        commitEarly();
+    }
+
+    /** For a statement that has waited for locks. It is bound anew, if it can be, when a rival has changed the table meanwhile. */
+    public void requireUnchanged(Table.Stored table) {
+        var _ = source(table);
+        if (!definitionOf(table.id(), table.name())
+                .schema()
+                .columns()
+                .equals(table.schema().columns())) {
+            throw isRepeatable()
+                    ? SqlState.UNDEFINED_COLUMN.error(
+                            "\"" + table.name() + "\" was altered while this statement waited")
+                    : held().changedMeanwhile(table.name());
+        }
     }
 
     public static MinitableException noTimestampYet() {
         return SqlState.FEATURE_NOT_SUPPORTED.error(
-                "a row has no " + TableSchema.COMMIT_TIMESTAMP + " until its block is committed",
+                "a row has no " + TableSchema.COMMIT_TIMESTAMP + " until its transaction is committed",
                 "Use autocommit, or read it after COMMIT.");
     }
 
@@ -348,11 +352,14 @@ public final class StatementContext {
         return ownSnapshot;
     }
 
-    /** Lets go of the transaction's rows that {@link #pin} has copied. */
+    /** Ends what {@link #pin} has begun, and lets go of the transaction's rows that it has copied. */
     public void releaseOwnRows() {
         if (ownRows != null) {
             ownRows.close();
         }
+        ownRows = null;
+        ownSnapshot = null;
+        ownPin = null;
     }
 
     /** Starts a user's query, and passes on its notices and its watermark. */
@@ -404,6 +411,12 @@ public final class StatementContext {
         if (!readsStoredTable(query)) {
             return services.queries().open(query, queryContext(reads));
         }
+        if (!held().isEmpty() && session.transaction().isSerializable()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "at the isolation level SERIALIZABLE, a table cannot be read after a write",
+                    "Nothing was written. Put a COMMIT between them, or use READ COMMITTED.");
+        }
+        held().locks().noteRead();
         QueryStart start = QueryStart.of(query.relation(), catalog, namespace.startOfViews());
         services.awaitStart(start.micros(), cancellation);
         QueryContext context = queryContext(start.restrict(reads));
@@ -443,16 +456,11 @@ public final class StatementContext {
             return rowsOf(start(ownRows.applyTo(query), reads), () -> {});
         }
         OwnRows own = OwnRows.of(this, query.relation(), reads, purpose);
-        boolean isOverlaid = !own.isEmpty();
         try {
             return rowsOf(start(own.applyTo(query), reads), own::close);
         } catch (RuntimeException failure) {
-            if (!isOverlaid) {
-                throw failure;
-            }
-            // The plain query may be able to do more beside the rows, and so stay within a limit.
-            own.giveUp(failure);
-            return rowsOf(start(query, reads), () -> {});
+            own.close();
+            throw failure;
         }
     }
 

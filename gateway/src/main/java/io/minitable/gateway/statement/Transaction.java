@@ -2,7 +2,7 @@ package io.minitable.gateway.statement;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.minitable.core.Gate;
+import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,7 +36,8 @@ public final class Transaction {
     public static final SqlState NO_TRANSACTION = new SqlState("25P01");
 
     private static final Set<SqlState> INTERRUPTIONS = Set.of(SqlState.QUERY_CANCELED, new SqlState("57P01"));
-    private static final int MAX_SAVEPOINTS = 1000;
+    /** About what a savepoint takes on the heap, and as much again for each table that it marks. */
+    private static final int SAVEPOINT_BYTES = 128;
 
     /** Settings up to this size are never refused for want of memory. */
     private static final int FEW_SETTINGS_BYTES = 64 << 10;
@@ -91,22 +91,17 @@ public final class Transaction {
     private final BlockSnapshot snapshot = new BlockSnapshot();
     private final SentWrites sentWrites;
     private @Nullable BlockDefinitions definitions;
-    private final MemoryAccount memory;
-    private final Cluster cluster;
+
     private final Committer committer;
     private HeldBlock held;
 
     /** Whether the statement that is running is known to be the last before the client is told that the server is ready. */
     private boolean isLastStatement;
 
-    /** Why writes that were held are gone, until the client has been told. */
-    private @Nullable RuntimeException failedCommit;
-
     public Transaction(SessionSettings settings, MemoryAccount memory, Cluster cluster, Committer committer) {
-        this.memory = memory;
-        this.cluster = cluster;
+
         this.committer = committer;
-        this.held = new HeldBlock(memory);
+        this.held = new HeldBlock();
         this.sentWrites = new SentWrites(cluster.clock());
         this.settingsMemory = memory.claim(Use.KEPT);
         this.settings = settings;
@@ -174,8 +169,12 @@ public final class Transaction {
         }
     }
 
-    boolean isRepeatable() {
+    public boolean isRepeatable() {
         return !settings.get(KnownSettings.ISOLATION).startsWith("read ");
+    }
+
+    boolean isSerializable() {
+        return settings.get(KnownSettings.ISOLATION).equals("serializable");
     }
 
     /** For a session that ends. */
@@ -197,29 +196,19 @@ public final class Transaction {
     }
 
     private void requireHoldable(String command, boolean canBeHeld) {
-        Optional<String> hint = canBeHeld && status != Status.FAILED ? whyNoWrites() : Optional.of("Use autocommit.");
-        if (hint.isPresent()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(command + " cannot run inside a transaction block", hint.get());
+        boolean isRefused = settings.get(KnownSettings.TRANSACTIONS).equals(KnownSettings.REFUSE);
+        if (!canBeHeld || status == Status.FAILED || isRefused) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    command + " cannot run inside a transaction block",
+                    canBeHeld && isRefused ? "Use autocommit, or RESET minitable.transactions." : "Use autocommit.");
         }
         // The block's other statements may read or write other rows.
         requireIsolationKept(command, () -> false);
     }
 
-    private Optional<String> whyNoWrites() {
-        String blocks = settings.get(KnownSettings.TRANSACTIONS);
-        if (blocks.equals(KnownSettings.REFUSE)) {
-            return Optional.of("Use autocommit, or RESET minitable.transactions.");
-        }
-        return blocks.equals(KnownSettings.BUFFERED) || Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
-                ? Optional.empty()
-                : Optional.of(
-                        "Commits are atomic once the upgrade is finished. Until then use autocommit, or SET minitable.transactions = buffered.");
-    }
-
     /** Whether the rows of a statement take effect together, and not one by one. */
     public boolean commitsAtomically() {
-        return Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
-                && settings.get(KnownSettings.ATOMIC).equals(KnownSettings.ON);
+        return settings.get(KnownSettings.ATOMIC).equals(KnownSettings.ON);
     }
 
     /** Whether those of a whole query string or pipeline do. */
@@ -242,9 +231,9 @@ public final class Transaction {
         return !endsWithStatement() || !held.isEmpty();
     }
 
-    /** Whether a TRUNCATE outside a block is held, for the rows that may follow. It must come before all the rows. */
+    /** Whether a TRUNCATE outside a block is held, with the transaction's other statements. */
     public boolean holdsNextTruncation() {
-        return spansStatements() && holdsNextWrite() && !held.hasRows() && !isRepeatable();
+        return spansStatements() && holdsNextWrite() && !isRepeatable();
     }
 
     public HeldBlock held() {
@@ -253,22 +242,21 @@ public final class Transaction {
 
     /** Whether {@link StatementContext#commitHeld} has anything to do. */
     public boolean owesCommit() {
-        return status == Status.NO_BLOCK && (!held.isEmpty() || failedCommit != null);
+        return status == Status.NO_BLOCK && !held.isEmpty();
     }
 
     long commitImplicit(StatementContext context) {
-        if (failedCommit != null) {
-            throw failedCommit;
-        } else if (!owesCommit()) {
+        if (!owesCommit()) {
             return 0;
         }
         try (HeldBlock block = takeHeld()) {
             return committer.commit(block, context.sibling());
-        } catch (RuntimeException failure) {
-            // Whoever puts this error off must not be left with a transaction that seems to have succeeded.
-            failedCommit = failure;
-            throw failure;
         }
+    }
+
+    /** Lets go of all that it holds, with the locks. */
+    public void discardHeld() {
+        takeHeld().close();
     }
 
     /** Commits what a block holds. That ends the block whatever comes of it. */
@@ -283,25 +271,8 @@ public final class Transaction {
 
     private HeldBlock takeHeld() {
         HeldBlock block = held;
-        held = new HeldBlock(memory);
+        held = new HeldBlock();
         return block;
-    }
-
-    /**
-     * Runs a statement in a block of its own, and commits that. It is for work that only a block can hold, and the transaction must hold
-     * nothing else. After a failure nothing of the block is left.
-     */
-    public void runAsBlock(Runnable statement, Consumer<HeldBlock> blockCommitter) {
-        checkState(status == Status.NO_BLOCK && held.isEmpty(), "the transaction holds other writes");
-        held.makeExplicit();
-        status = Status.IN_BLOCK;
-        try {
-            statement.run();
-            commitBlock(blockCommitter);
-        } finally {
-            status = Status.NO_BLOCK;
-            takeHeld().close();
-        }
     }
 
     /** Above READ COMMITTED, refuses a write unless it depends on one row and changes no other, since only that one keeps the level. */
@@ -327,6 +298,15 @@ public final class Transaction {
         return isFirst;
     }
 
+    /** Whether a rollback would undo nothing. */
+    public boolean isUntouched() {
+        return status == Status.NO_BLOCK && held.isEmpty() && !written && settingsAtStart.equals(settings.snapshot());
+    }
+
+    public boolean hasWritten() {
+        return written;
+    }
+
     /** Notes that something has taken effect. Inside a block it is only held. */
     public void markWritten() {
         written |= status == Status.NO_BLOCK;
@@ -345,9 +325,7 @@ public final class Transaction {
 
     /** As in PostgreSQL, the block takes in the earlier statements of its query string or pipeline. It cannot if they have taken effect. */
     public void begin() {
-        if (failedCommit != null) {
-            throw failedCommit;
-        }
+
         if (written) {
             throw SqlState.OUTCOME_UNKNOWN.error(
                     "BEGIN cannot take in the writes before it, which stay written",
@@ -360,8 +338,7 @@ public final class Transaction {
     }
 
     public void commit() {
-        checkState(
-                held.isEmpty() && failedCommit == null, "a transaction has ended with writes that were not committed");
+        checkState(held.isEmpty(), "a transaction has ended with writes that were not committed");
         hasCommittedWrites |= written;
         settings.commit();
         end();
@@ -396,6 +373,12 @@ public final class Transaction {
             rollBack();
         } else {
             status = Status.FAILED;
+            // As in PostgreSQL, others need not wait for the ROLLBACK.
+            if (savepoints.isEmpty()) {
+                discardHeld();
+            } else {
+                held.rollBackTo(savepoints.getLast().held());
+            }
         }
         if (!keptWrites || cause.is(SqlState.OUTCOME_UNKNOWN)) {
             return cause;
@@ -408,15 +391,17 @@ public final class Transaction {
 
     public void save(String name, long portalsOpened) {
         requireBlock("SAVEPOINT");
-        if (savepoints.size() == MAX_SAVEPOINTS) {
-            throw SqlState.LIMIT_EXCEEDED.error("a transaction can hold at most " + MAX_SAVEPOINTS + " savepoints");
-        }
+
         SessionSettings.Snapshot saved = settings.snapshot();
         boolean isNew = savepoints.isEmpty() || !savepoints.getLast().settings().equals(saved);
-        long bytes = savedBytes() + (isNew ? saved.sizeBytes() : 0);
+        HeldBlock.Mark mark = held.mark();
+        long bytes = savedBytes()
+                + (isNew ? saved.sizeBytes() : 0)
+                + name.length()
+                + SAVEPOINT_BYTES * (1L + mark.bytesByTableId().size());
         holdSettings(bytes + saved.sizeBytes());
         settings.fixModes();
-        savepoints.add(new Savepoint(name, saved, portalsOpened, bytes, held.mark()));
+        savepoints.add(new Savepoint(name, saved, portalsOpened, bytes, mark));
     }
 
     public void release(String name) {
@@ -441,7 +426,7 @@ public final class Transaction {
     }
 
     private int indexOf(String name) {
-        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+        int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
         if (index < 0) {
             throw new SqlState("3B001").error("savepoint \"" + name + "\" does not exist");
         }
@@ -460,9 +445,9 @@ public final class Transaction {
         start = null;
         pin = null;
         definitions = null;
-        failedCommit = null;
-        if (!held.isEmpty() || !held.isImplicit()) {
-            takeHeld().close();
+
+        if (!held.isEmpty() || !held.isImplicit() || held.locks().isInUse()) {
+            discardHeld();
         }
         settings.freeModes();
         snapshot.close();

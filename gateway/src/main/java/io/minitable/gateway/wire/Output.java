@@ -10,19 +10,13 @@ import io.minitable.types.SqlType;
 import io.minitable.types.value.PgType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 
 /** Writes the server's messages, and gathers them into few packets. For one thread at a time. */
 public final class Output {
     private static final int FLUSH_BYTES = 64 << 10;
 
-    /** So much may wait behind a tag that is not final yet. */
-    private static final int MAX_DEFERRED_BYTES = 1 << 20;
-
-    private static final int TAG_BYTES = 16;
     private static final int INITIAL_BYTES = 512;
 
     /** Where full buffers go. */
@@ -61,14 +55,12 @@ public final class Output {
         }
     }
 
-    /** A CommandComplete that belongs at this place in the buffer. */
-    private record Deferred(int index, Supplier<String> tag) {}
-
     private final Sink sink;
-    private List<Deferred> deferred = new ArrayList<>();
-    private Runnable settler = () -> {};
+
+    ;
     private ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES);
     private int lengthIndex;
+    private long sentBytes;
     private boolean holdsBack;
     private boolean isAging;
 
@@ -164,36 +156,9 @@ public final class Output {
     }
 
     public void commandComplete(String tag) {
-        writeTag(tag);
-        end();
-    }
-
-    private void writeTag(String tag) {
         begin('C');
         string(tag);
-        setLength();
-    }
-
-    /** As {@link #commandComplete}, for a tag that may still change. It is asked for when it has to be sent, once the settler has run. */
-    public void commandCompleteLater(Supplier<String> tag) {
-        deferred.add(new Deferred(buffer.writerIndex(), tag));
-        flushIfFull();
-    }
-
-    /** Sets what makes the deferred tags final. Its error is that of whatever has made the buffer leave. */
-    public void settleTagsWith(Runnable newSettler) {
-        settler = newSettler;
-    }
-
-    private void writeDeferredTags() {
-        ByteBuf gathered = buffer;
-        buffer = Unpooled.buffer(gathered.readableBytes() + TAG_BYTES * deferred.size());
-        for (Deferred each : deferred) {
-            buffer.writeBytes(gathered, each.index() - gathered.readerIndex());
-            writeTag(each.tag().get());
-        }
-        buffer.writeBytes(gathered);
-        deferred = new ArrayList<>();
+        end();
     }
 
     public void copyStart(boolean fromClient, boolean binary, int columns) {
@@ -245,6 +210,19 @@ public final class Output {
         setLength();
     }
 
+    /** How many bytes it has been given. */
+    public long position() {
+        return sentBytes + buffer.readableBytes();
+    }
+
+    /** Drops the messages from this position on, unless one of them has left. */
+    public boolean takeBack(long position) {
+        if (position >= sentBytes) {
+            buffer.writerIndex((int) (position - sentBytes));
+        }
+        return position >= sentBytes;
+    }
+
     /** The statement that is being answered says how old its rows are, so they must not wait for the next one. */
     public void markAging() {
         isAging = true;
@@ -281,19 +259,17 @@ public final class Output {
         sink.send(Unpooled.EMPTY_BUFFER, true);
     }
 
-    /** For a connection that ends, and so commits nothing more. */
+    /** For a connection that ends. */
     void flushAtClose() {
-        settler = () -> {};
+
         send(false);
     }
 
     private void send(boolean awaitRoom) {
-        if (!deferred.isEmpty()) {
-            settler.run();
-            writeDeferredTags();
-        }
+
         if (buffer.isReadable()) {
             ByteBuf full = buffer;
+            sentBytes += full.readableBytes();
             buffer = Unpooled.buffer(full.readableBytes() < FLUSH_BYTES ? INITIAL_BYTES : 2 * FLUSH_BYTES);
             sink.send(full, awaitRoom);
         }
@@ -319,8 +295,7 @@ public final class Output {
     }
 
     private void flushIfFull() {
-        int limitBytes = deferred.isEmpty() ? FLUSH_BYTES : MAX_DEFERRED_BYTES - TAG_BYTES * deferred.size();
-        if (buffer.readableBytes() >= limitBytes && !holdsBack) {
+        if (buffer.readableBytes() >= FLUSH_BYTES && !holdsBack) {
             flush();
         }
     }

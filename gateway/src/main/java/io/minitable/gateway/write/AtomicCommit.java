@@ -19,18 +19,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits changes to any tables at one timestamp, or not at all. It stages them in batches, and the last goes with the commit itself. A
- * change that misses leaves its key locked, so the one that is made in its place cannot miss again. When an older commit wants one of the
- * keys, this one gives up what it has staged and starts again from its first change.
+ * Commits changes to any tables at one timestamp, or not at all. It stages them in batches, and the last goes with the commit itself. When
+ * an attempt has to be given up, the next starts again from the first change.
  *
  * <p>Any error but 40003 means that nothing was written.
  */
@@ -41,9 +39,10 @@ final class AtomicCommit {
     /**
      * The changes to one table, each to another key.
      *
-     * @param changes gives them from the first, as the revision has left them
+     * @param changes gives them from the first
+     * @param onMiss hears of each whose condition does not hold, and which is left out unless it throws
      */
-    record Part(Table table, Supplier<Batches> changes, Sender.Revision revision) {}
+    record Part(Table table, Supplier<Batches> changes, Consumer<Change> onMiss) {}
 
     private record Staged(Part part, Change change) {}
 
@@ -57,51 +56,46 @@ final class AtomicCommit {
     private long unsentBytes;
     private long stagedRows;
 
-    /** The changes that take the place of those that have missed in this round. */
-    private Map<Part, Spool> revised = new LinkedHashMap<>();
-
     private AtomicCommit(StatementContext context, CommitAttempt attempt, SendPermit permit) {
         this.context = context;
         this.attempt = attempt;
         this.permit = permit;
     }
 
-    /** Returns the commit timestamp. The home decides the commit, if that is not left to one of its tablets. */
-    static long run(StatementContext context, List<Part> parts, @Nullable CommitHome home) {
+    /**
+     * Returns the commit timestamp.
+     *
+     * @param home decides the commit, if that is not left to one of its tablets
+     * @param attempts gives the first, and another after each that asks for a restart
+     */
+    static long run(
+            StatementContext context, List<Part> parts, @Nullable CommitHome home, Supplier<CommitAttempt> attempts) {
         parts.forEach(part -> charge(context, part));
         Part largest = Collections.max(
                 parts, Comparator.comparingLong(part -> part.changes().get().heapBytes(Sender.BATCHES_IN_FLIGHT)));
-        try (SendPermit permit = SendPermit.await(
-                context, largest.table().id(), largest.changes().get())) {
-            for (CommitAttempt attempt = context.services().client().beginCommit(); ; attempt = attempt.next()) {
-                var commit = new AtomicCommit(context, attempt, permit);
-                try {
-                    return commit.attempt(parts, home);
-                } catch (RestartCommitException _) {
-                    // The client bounds the attempts.
-                } catch (RuntimeException failure) {
-                    var _ = attempt.abort();
-                    throw failure;
-                } finally {
-                    commit.revised.values().forEach(Spool::close);
-                }
+        while (true) {
+            CommitAttempt attempt = attempts.get();
+            try (SendPermit permit = SendPermit.await(
+                    context, largest.table().id(), largest.changes().get())) {
+                return new AtomicCommit(context, attempt, permit).attempt(parts, home);
+            } catch (RestartCommitException _) {
+                // The client bounds the attempts.
+            } catch (RuntimeException failure) {
+                var _ = attempt.abort();
+                throw failure;
             }
         }
     }
 
-    /** Outside a block nothing gives 40001. A commit that has had to start again too often counts as one whose rows are too busy. */
-    static long neverOvertaken(LongSupplier commit) {
+    /** Outside a block nothing gives 40001. A commit that cannot be made just now counts as one whose rows are too busy. */
+    static long outsideBlock(LongSupplier commit) {
         try {
             return commit.getAsLong();
         } catch (MinitableException failure) {
-            throw outsideBlock(failure);
+            throw failure.is(SqlState.SERIALIZATION_FAILURE)
+                    ? SqlState.OVERLOADED.error(failure.getMessage(), "Nothing was written. Try again.")
+                    : failure;
         }
-    }
-
-    static MinitableException outsideBlock(MinitableException failure) {
-        return failure.is(SqlState.SERIALIZATION_FAILURE)
-                ? SqlState.OVERLOADED.error(failure.getMessage(), "Nothing was written. Try again.")
-                : failure;
     }
 
     private static void charge(StatementContext context, Part part) {
@@ -115,35 +109,20 @@ final class AtomicCommit {
 
     private long attempt(List<Part> parts, @Nullable CommitHome home) {
         parts.forEach(part -> stageAll(part, part.changes().get()));
-        for (int round = 1; ; round++) {
-            while (!flights.isEmpty()) {
-                settle(flights.remove());
-            }
-            if (revised.isEmpty()) {
-                List<Staged> last = takeUnsent();
-                switch (awaitOutcome(
-                        home == null ? attempt.commit(writes(last)) : attempt.commit(writes(last), home))) {
-                    case CommitResult.Committed(long timestamp) -> {
-                        stagedRows += countRows(last);
-                        context.services().meters().rowsWritten().increment((double) stagedRows);
-                        context.markWritten();
-                        return timestamp;
-                    }
-                    case CommitResult.Missed(List<StageResult> results) -> reviseMisses(last, results);
-                }
-            }
-            Sender.giveWay(round);
-            stageRevised();
+        while (!flights.isEmpty()) {
+            settle(flights.remove());
         }
-    }
-
-    private void stageRevised() {
-        Map<Part, Spool> due = revised;
-        revised = new LinkedHashMap<>();
-        try {
-            due.forEach(this::stageAll);
-        } finally {
-            due.values().forEach(Spool::close);
+        while (true) {
+            List<Staged> last = takeUnsent();
+            switch (awaitOutcome(home == null ? attempt.commit(writes(last)) : attempt.commit(writes(last), home))) {
+                case CommitResult.Committed(long timestamp) -> {
+                    stagedRows += countRows(last);
+                    context.services().meters().rowsWritten().increment((double) stagedRows);
+                    context.markWritten();
+                    return timestamp;
+                }
+                case CommitResult.Missed(List<StageResult> results) -> take(last, results);
+            }
         }
     }
 
@@ -184,12 +163,11 @@ final class AtomicCommit {
     }
 
     private void settle(Flight flight) {
-        reviseMisses(flight.batch(), context.cancellation().await(flight.results()));
+        take(flight.batch(), context.cancellation().await(flight.results()));
         permit.noteBatch();
     }
 
-    private void reviseMisses(List<Staged> batch, List<StageResult> results) {
-        Map<Part, List<Change>> missed = new LinkedHashMap<>();
+    private void take(List<Staged> batch, List<StageResult> results) {
         List<Staged> staged = new ArrayList<>();
         for (int i = 0; i < batch.size(); i++) {
             MinitableException refusal = results.get(i).refusal();
@@ -198,15 +176,10 @@ final class AtomicCommit {
             } else if (results.get(i).isStaged()) {
                 staged.add(batch.get(i));
             } else {
-                missed.computeIfAbsent(batch.get(i).part(), _ -> new ArrayList<>())
-                        .add(batch.get(i).change());
+                batch.get(i).part().onMiss().accept(batch.get(i).change());
             }
         }
         stagedRows += countRows(staged);
-        missed.forEach((part, changes) -> part.revision().revise(changes, change -> {
-            context.services().meters().rowsRetried().increment();
-            revised.computeIfAbsent(part, _ -> Spool.of(context)).add(change);
-        }));
     }
 
     private static long countRows(List<Staged> staged) {

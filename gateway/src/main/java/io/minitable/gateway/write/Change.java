@@ -35,7 +35,7 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
         return of(Mutation.Kind.UPDATE, key, ByteString.EMPTY, 0);
     }
 
-    /** Stands for a row that its statement has left alone. */
+    /** Stands for a key that is only locked. */
     static Change check(Key key) {
         return of(Mutation.Kind.CHECK, key, ByteString.EMPTY, 0);
     }

@@ -2,103 +2,94 @@ package io.minitable.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
+import io.minitable.core.Key;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.Transaction;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.tree.Table.Stored;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How one statement's changes take effect. This is the only place that chooses:
+ * How the changes of one run of a statement take effect. This is the only place that chooses:
  *
  * <ul>
- *   <li>They are <em>held</em> if the transaction has other statements that write, or may have.
+ *   <li>They are <em>held</em>, under their keys' locks, if the transaction has or may have other statements, or the statement has been
+ *       {@link Overtaken} before.
  *   <li>Otherwise they are <em>committed</em> at once, straight from the statement's spool.
- *   <li>They go <em>row by row</em> if there is only one, for which that is the same, if the session has no atomic commits, or if
- *       the servers cannot lock so many keys.
+ *   <li>They go <em>row by row</em> if there is only one, for which that is the same, or if the session has no atomic commits.
  * </ul>
  */
 final class Delivery {
+    /** Plain writes that race for a row settle that sooner, and more cheaply than by locks. */
+    private static final long RACING_NANOS = 100_000_000;
+
     private final StatementContext context;
     private final Table table;
     private final @Nullable Returning returning;
-    private @Nullable SpooledRows rows;
-    private @Nullable HeldStatement held;
+    private final boolean isHeld;
+    private boolean isAtomic;
+    private long rowCount;
 
-    /** Where the statement's entries begin among the held rows. */
-    private long start;
-
-    private boolean isRowByRow;
-    private long sentRows;
-
-    /** @param returning gets the changes that are made, if the statement returns rows */
-    Delivery(StatementContext context, Stored stored, @Nullable Returning returning) {
+    /**
+     * @param returning gets the changes that are made, if the statement returns rows
+     * @param mustHold even if the statement is alone in its transaction
+     */
+    Delivery(StatementContext context, Stored stored, @Nullable Returning returning, boolean mustHold) {
+        Transaction transaction = context.session().transaction();
         this.context = context;
         this.table = context.source(stored);
         this.returning = returning;
-        if (context.mustCommitBefore(table)) {
-            context.commitEarly();
-        }
+        this.isHeld = mustHold || transaction.holdsNextWrite();
+        this.isAtomic = transaction.commitsAtomically();
     }
 
     Table table() {
         return table;
     }
 
-    /** How many rows the statement has changed. While it is {@linkplain #isRevisable revisable}, that may change. */
-    LongSupplier rowCount() {
-        HeldStatement statement = held;
-        long sent = sentRows;
-        return statement == null ? () -> sent : () -> statement.rows;
+    boolean isHeld() {
+        return isHeld;
     }
 
-    /** Whether the transaction's commit may run the statement again on some rows. */
-    boolean isRevisable() {
-        return rows != null && held != null && context.held().holds(rows) && rows.isRevisable(held);
+    /** How many rows the statement has changed. */
+    long rowCount() {
+        return rowCount;
     }
 
-    /** For a statement that no commit could hold. What the transaction has held so far is committed first. */
+    /** For a statement that is not held, and that no commit could take. */
     void goRowByRow() {
-        context.commitEarly();
-        isRowByRow = true;
+        isAtomic = false;
     }
 
     /** Counts rows that the statement has changed in another way. */
     void addSent(long count) {
-        sentRows += count;
+        rowCount += count;
     }
 
-    boolean mayHold() {
-        return context.isInBlock()
-                || (!isRowByRow && context.session().transaction().holdsNextWrite());
+    private SpooledRows heldRows() {
+        return SpooledRows.of(context, table);
     }
 
-    /** The rows to compute these changes from, given the stored ones. */
-    List<Optional<Row>> see(RowChanges rule, List<Change> wanted, List<Optional<Row>> stored) {
-        if (!context.held().hasAny(table.id(), Lists.transform(wanted, Change::key))) {
-            return stored;
+    /** If the statement is held, locks these keys, whether or not it goes on to change their rows. */
+    void lock(Supplier<Batches> wanted) {
+        if (isHeld) {
+            heldRows().lock(context, wanted);
         }
-        context.markHeld();
-        HeldStatement statement = beginHolding(rule);
-        return requireNonNull(rows).see(context, statement, wanted, stored);
     }
 
-    private HeldStatement beginHolding(Sender.Revision revision) {
-        if (held == null) {
-
-            rows = SpooledRows.of(context, table);
-            start = rows.sizeBytes();
-            held = rows.begin(revision);
-        }
-        return held;
+    /** The rows to compute changes from, given the stored ones. */
+    List<Optional<Row>> see(List<Key> keys, List<Optional<Row>> stored) {
+        return context.held().hasRowsOf(table.id())
+                ? Streams.zip(keys.stream(), stored.stream(), heldRows()::see).toList()
+                : stored;
     }
 
     /** Makes the changes, which are to distinct keys. */
@@ -108,112 +99,113 @@ final class Delivery {
 
     /** @param repeatsKeys whether some key has several changes, which count in their order */
     void write(Spool changes, Sender.Revision revision, boolean repeatsKeys) {
-        boolean isAtomic = !isRowByRow && context.session().transaction().commitsAtomically();
         boolean mustTry = isAtomic && returning != null && returning.mayFail();
         // Holding folds the changes to one key, and tells which rows RETURNING will really be computed from.
-        boolean mustHold = context.isInBlock()
-                || held != null
-                || !context.held().definitions().steps().isEmpty()
-                || (isAtomic && repeatsKeys);
-        if ((mustHold || mayHold() || (mustTry && revision.equals(Sender.Revision.DROP)))
-                && tryHold(changes, revision, mustHold)) {
+        if (isHeld || (isAtomic && repeatsKeys) || (mustTry && revision.equals(Sender.Revision.DROP))) {
+            hold(changes, revision, this::report);
             finishHeld();
             return;
         }
-        context.commitHeld();
         if (mustTry) {
             requireNonNull(returning).tryOn(changes.reader());
         }
         if (isAtomic && changes.count() > 1) {
-            commit(changes, revision);
-            return;
+            commit(changes, revision instanceof RowChanges ? Overtaken.START_OVER : revision);
+        } else {
+            long _ = Sender.send(context, table, changes, isAtomic ? racing(revision) : revision, this::report);
         }
-        sentRows += Sender.send(context, table, changes, revision, this::report);
+    }
+
+    /** Computing one row again is running the statement again only if that reads nothing else. */
+    private static Sender.Revision racing(Sender.Revision revision) {
+        long startNanos = System.nanoTime();
+        return revision instanceof RowChanges rows
+                ? (missed, sink) -> (rows.isOfOneRow() && System.nanoTime() - startNanos < RACING_NANOS
+                                ? rows
+                                : Overtaken.START_OVER)
+                        .revise(missed, sink)
+                : revision;
     }
 
     private void report(Change made) {
+        rowCount++;
         if (returning != null) {
             returning.add(made);
         }
     }
 
+    /** The revision either drops a change that misses, or fails. */
     private void commit(Spool changes, Sender.Revision revision) {
-        try (RevisedChanges revised = new RevisedChanges(context)) {
-            var count = new AtomicLong(changes.count());
-            Sender.Revision noted = (missed, sink) -> {
-                if (!revision.failsOnMiss()) {
-                    missed.forEach(change -> revised.drop(change.key()));
-                    count.addAndGet(-missed.size());
-                }
-                revision.revise(missed, change -> {
-                    revised.replace(change);
-                    count.incrementAndGet();
-                    sink.accept(change);
-                });
-            };
-            var part = new AtomicCommit.Part(table, () -> revised.applyTo(changes.reader()), noted);
-            long timestamp = AtomicCommit.neverOvertaken(() -> AtomicCommit.run(context, List.of(part), null));
-            sentRows += count.get();
-            reportAll(revised.applyTo(changes), timestamp);
-        }
-    }
-
-    private void reportAll(Batches made, long timestamp) {
-        if (returning != null) {
-            for (List<Change> batch = made.takeBatch(); !batch.isEmpty(); batch = made.takeBatch()) {
-                batch.forEach(change -> report(change.committedAt(timestamp)));
+        try (var commit = new LoneCommit(context)) {
+            long timestamp =
+                    commit.run(table, changes::reader, missed -> revision.revise(List.of(missed), _ -> {}), null);
+            if (returning == null) {
+                rowCount += changes.count() - commit.missCount();
+            } else {
+                changes.forEach(batch -> batch.stream()
+                        .filter(change -> !commit.hasMissed(change.key()))
+                        .forEach(change -> report(change.committedAt(timestamp))));
             }
         }
     }
 
-    /** Returns false, with nothing of the statement held, if the spool has no room for that and there is another way. */
-    private boolean tryHold(Spool changes, Sender.Revision revision, boolean mustHold) {
-        HeldStatement statement = beginHolding(revision);
-        SpooledRows into = requireNonNull(rows);
-        try {
-            Sender.hold(context, into, statement, changes.reader());
-        } catch (MinitableException failure) {
-            if (mustHold || !failure.is(SqlState.LIMIT_EXCEEDED)) {
-                throw failure;
-            }
-            into.rollBackTo(start);
-            held = null;
-            return false;
+    /** Adds the changes that apply to those of the transaction. If it fails, it has added none, but keeps their locks. */
+    void hold(Spool changes, Sender.Revision revision, Consumer<Change> onHeld) {
+        SpooledRows rows = heldRows();
+        if (!revision.equals(Sender.Revision.DROP)
+                || context.session().transaction().isRepeatable()) {
+            rows.lock(context, changes::reader);
+        } else {
+            lockApplicable(rows, changes);
         }
-        changes.close();
-        return true;
-    }
-
-    /** Commits if the transaction ends here, or RETURNING needs that, and reports the changes. */
-    private void finishHeld() {
-        HeldStatement statement = requireNonNull(held);
-        SpooledRows into = requireNonNull(rows);
-        Transaction transaction = context.session().transaction();
-        if (returning == null) {
-            if (transaction.endsWithStatement()) {
-                context.commitHeld();
-            }
-            return;
-        }
-        try (Spool made = Spool.of(context);
-                RevisedChanges revised = new RevisedChanges(context)) {
-            into.log().forEachFrom(start, entry -> {
-                if (entry.statement() == statement.number) {
-                    made.add(
-                            entry.isApplied()
-                                    ? entry.change()
-                                    : Change.check(entry.change().key()));
+        boolean areComputed = revision instanceof RowChanges || revision.equals(Overtaken.START_OVER);
+        long start = rows.sizeBytes();
+        try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
+            context.cancellation().obtain(claim, changes.heapBytes(1));
+            changes.forEach(batch -> {
+                context.cancellation().check();
+                for (Change change : batch) {
+                    if (rows.add(change)) {
+                        onHeld.accept(change);
+                    } else if (areComputed) {
+                        throw new Overtaken(changes.count());
+                    } else {
+                        revision.revise(List.of(change), _ -> {});
+                    }
                 }
             });
-            long timestamp = 0;
-            // The client must be sent no row that the commit could still change.
-            if (!context.isInBlock()
-                    && (transaction.endsWithStatement() || isRevisable() || returning.needsTimestamp())) {
-                returning.tryOn(revised.applyTo(made.reader()));
-                statement.revised = revised;
-                timestamp = context.commitHeld();
+        } catch (RuntimeException failure) {
+            rows.rollBackTo(start);
+            throw failure;
+        }
+        changes.close();
+        context.markHeld();
+    }
+
+    /** An UPDATE or a DELETE must find its rows as they were at one moment, while an INSERT meets each conflict in its own time. */
+    private void lockApplicable(SpooledRows rows, Spool changes) {
+        boolean inserts =
+                changes.reader().takeBatch().stream().anyMatch(change -> Premise.of(change.write()) == Premise.NO_ROW);
+        boolean mayHaveChanged;
+        do {
+            mayHaveChanged = rows.lockWhere(
+                    context,
+                    changes.reader(),
+                    (change, row) -> Premise.holds(change.write(), NetChanges.versionOf(row)));
+        } while (mayHaveChanged && !inserts);
+    }
+
+    /** Commits if the transaction ends here, or RETURNING asks for the commit's timestamp. */
+    private void finishHeld() {
+        boolean needsTimestamp = returning != null && returning.needsTimestamp();
+        if (needsTimestamp || context.session().transaction().endsWithStatement()) {
+            if (returning != null) {
+                returning.tryOnAdded();
             }
-            reportAll(revised.applyTo(made), timestamp);
+            long timestamp = context.commitHeld();
+            if (returning != null) {
+                returning.committedAt(timestamp);
+            }
         }
     }
 }

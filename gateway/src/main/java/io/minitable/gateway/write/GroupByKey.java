@@ -2,7 +2,6 @@ package io.minitable.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
@@ -56,7 +55,7 @@ final class GroupByKey extends WriteGroup {
             int answeredBefore = answered;
             sendWave(nextWave(), progress);
             for (; answered < end && tags[answered] != null; answered++) {
-                progress.succeeded(answered, Suppliers.ofInstance(requireNonNull(tags[answered])));
+                progress.succeeded(answered, requireNonNull(tags[answered]));
             }
             fruitlessWaves = answered > answeredBefore ? 0 : fruitlessWaves + 1;
             Sender.giveWay(fruitlessWaves);

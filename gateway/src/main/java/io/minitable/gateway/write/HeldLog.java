@@ -2,6 +2,7 @@ package io.minitable.gateway.write;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.minitable.client.Write;
 import io.minitable.core.Key;
 import io.minitable.gateway.statement.SpoolSpace;
 import io.minitable.rpc.memory.MemoryAccount;
@@ -11,16 +12,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a transaction's statements have done to the rows of one table, in order, with an index by key. The entries of a key form a chain,
- * and each carries the one write that the chain has come to. So the last entry of a key is all that a read or a commit needs, and
- * cutting the log off goes back to a savepoint. It spills to the spool. For one thread.
+ * The keys of one table that a transaction has locked, and what it has written to them, in order, with an index by key. Each entry has the
+ * one write that the key's changes have come to. So the last entry of a key is all that a read or a commit needs, and cutting the log off
+ * goes back to a savepoint. It spills to the spool. For one thread.
  *
  * <pre>
- * change                   net
+ * step                     net
+ * lock 7                   none
  * INSERT 7 (n = 1)         INSERT 7 (n = 1)
  * UPDATE 7 SET n = 2       INSERT 7 (n = 2)
  * DELETE 7                 CHECK that 7 has no row
@@ -28,27 +30,14 @@ import java.util.function.Predicate;
  */
 final class HeldLog implements AutoCloseable {
     private static final long NONE = -1;
-    private static final List<Effect> EFFECTS = List.of(Effect.values());
-
-    /** What a statement's change did to its row. */
-    enum Effect {
-        /** It added the row, and must fail if the key has one. */
-        ADDED,
-        APPLIED,
-        /** The statement looked at the row, and left it alone. */
-        UNAPPLIED
-    }
 
     /**
-     * One step of a key's chain.
-     *
-     * @param statement rises with the order of the statements
-     * @param net does what all the key's applied changes up to here would in turn
+     * @param version the commit timestamp of the stored row when the key was locked, 0 if it had none, or {@link #UNLOCKED}
+     * @param net does what all the key's changes so far would in turn. Null if there are none
      */
-    record Entry(int statement, Effect effect, Change change, Change net) {
-        boolean isApplied() {
-            return effect != Effect.UNAPPLIED;
-        }
+    record Entry(Key key, long version, @Nullable Write net) {
+        /** For a key that no rival can want. */
+        static final long UNLOCKED = -1;
     }
 
     private record Link(Entry entry, long previous) {}
@@ -71,35 +60,25 @@ final class HeldLog implements AutoCloseable {
         return records.length();
     }
 
-    /** How many have an entry. */
-    long keys() {
-        return keys;
-    }
-
     boolean has(Key key) {
         return index.get(key, NONE) != NONE;
     }
 
-    @SuppressWarnings("ReferenceEquality") // It only saves storing one change twice.
     void append(Entry entry) {
-        Key key = entry.change().key();
+        Key key = entry.key();
         long previous = index.get(key, NONE);
         if (previous == NONE) {
             // The index must not run out of room once the record is there.
             index.put(key, NONE);
         }
-        boolean hasOwnNet = entry.net() != entry.change();
-        byte[] bytes =
-                new byte[entry.change().sizeBytes() + (hasOwnNet ? entry.net().sizeBytes() : 0) + 32];
+        Change change = entry.net() == null ? Change.check(key) : Change.of(entry.net());
+        byte[] bytes = new byte[change.sizeBytes() + 32];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         try {
             out.writeSInt64NoTag(previous);
-            out.writeInt32NoTag(entry.statement());
-            out.writeInt32NoTag(EFFECTS.indexOf(entry.effect()));
-            entry.change().writeTo(out);
-            if (hasOwnNet) {
-                entry.net().writeTo(out);
-            }
+            out.writeSInt64NoTag(entry.version());
+            out.writeBoolNoTag(entry.net() != null);
+            change.writeTo(out);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -107,18 +86,17 @@ final class HeldLog implements AutoCloseable {
         records.append(Arrays.copyOf(bytes, out.getTotalBytesWritten()));
         index.put(key, position);
         keys += previous == NONE ? 1 : 0;
-        largestHeapBytes = Math.max(largestHeapBytes, entry.net().heapBytes());
+        largestHeapBytes = Math.max(largestHeapBytes, change.heapBytes());
     }
 
     private Link read(long position) {
         CodedInputStream in = CodedInputStream.newInstance(records.read(position));
         try {
             long previous = in.readSInt64();
-            int statement = in.readInt32();
-            Effect effect = EFFECTS.get(in.readInt32());
-            Change change = Change.readFrom(in);
-            return new Link(
-                    new Entry(statement, effect, change, in.isAtEnd() ? change : Change.readFrom(in)), previous);
+            long version = in.readSInt64();
+            boolean hasNet = in.readBool();
+            Write write = Change.readFrom(in).write();
+            return new Link(new Entry(write.key(), version, hasNet ? write : null), previous);
         } catch (IOException failure) {
             throw Spool.diskFailure(failure);
         }
@@ -129,56 +107,20 @@ final class HeldLog implements AutoCloseable {
         return position == NONE ? Optional.empty() : Optional.of(read(position).entry());
     }
 
-    /** The first entry of a key that has one. */
-    Entry first(Key key) {
-        Link link = read(index.get(key, NONE));
-        while (link.previous() != NONE) {
-            link = read(link.previous());
-        }
-        return link.entry();
-    }
-
-    /** The key's entries, from the first. */
-    List<Entry> chain(Key key) {
-        List<Entry> entries = new ArrayList<>();
-        for (long position = index.get(key, NONE); position != NONE; ) {
-            Link link = read(position);
-            entries.add(link.entry());
-            position = link.previous();
-        }
-        return entries.reversed();
-    }
-
-    /** Ends the key's chain, so that a new one can take its place. The log can no longer be truncated to before this. */
-    void forget(Key key) {
-        keys -= has(key) ? 1 : 0;
-        index.put(key, NONE);
-    }
-
     /** Drops the entries from this position on. */
     void truncate(long start) {
         for (long position = start; position < length(); position = records.after(position)) {
             Link link = read(position);
             if (link.previous() < start) {
-                index.put(link.entry().change().key(), link.previous());
+                index.put(link.entry().key(), link.previous());
                 keys -= link.previous() == NONE ? 1 : 0;
             }
         }
         records.truncate(start);
     }
 
-    /** Shows the entries from this position on that were applied, or are the last of their keys. */
-    void forEachFrom(long start, Consumer<Entry> viewer) {
-        for (long position = start; position < length(); position = records.after(position)) {
-            Entry entry = read(position).entry();
-            if (entry.isApplied() || index.get(entry.change().key(), NONE) == position) {
-                viewer.accept(entry);
-            }
-        }
-    }
-
-    /** The net change of each key that passes the test, in the order of the keys' last entries. Entries that are added later are left out. */
-    Batches nets(Predicate<Change> test) {
+    /** What the view makes of each key's last entry, if anything, in the order of those. Entries that are added later are left out. */
+    Batches latest(Function<Entry, Optional<Write>> view) {
         long end = length();
         return new Batches() {
             private long position;
@@ -189,10 +131,12 @@ final class HeldLog implements AutoCloseable {
                 for (int bytes = 0;
                         position < end && batch.size() < Spool.BATCH_ROWS && bytes < Spool.BATCH_BYTES;
                         position = records.after(position)) {
-                    Change net = read(position).entry().net();
-                    if (index.get(net.key(), NONE) == position && test.test(net)) {
-                        batch.add(net);
-                        bytes += net.sizeBytes();
+                    Entry entry = read(position).entry();
+                    Optional<Write> write =
+                            index.get(entry.key(), NONE) == position ? view.apply(entry) : Optional.empty();
+                    if (write.isPresent()) {
+                        batch.add(Change.of(write.get()));
+                        bytes += batch.getLast().sizeBytes();
                     }
                 }
                 return batch;

@@ -98,6 +98,7 @@ final class Inserts {
             if (changes.count() + toRead.count() > 1) {
                 RowGrowth.check(context, write.table(), changes);
             }
+            delivery.lock(() -> changes.reader().followedBy(toRead.reader()));
             fromRows.readAndWrite(toRead, changes);
         }
     }

@@ -3,20 +3,15 @@ package io.minitable.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.minitable.core.MinitableException;
 import io.minitable.core.TableSchema;
-import io.minitable.gateway.admin.BlockCommit;
-import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundWrite;
-import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,36 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class KeyUpdate {
 
     private KeyUpdate() {}
-
-    /**
-     * Runs the statement in the session's block, or else in one of its own. Outside a block it could not be run again on only those rows
-     * that a rival has changed, as other statements are, since two of its rows may depend on each other. So it starts over.
-     */
-    static Result inSomeBlock(StatementContext context, BoundWrite write, Supplier<Result> statement) {
-        if (Returning.needsTimestamp(write)) {
-            throw Errors.unsupported("RETURNING _commit_ts from an UPDATE of a key", "Read it afterwards.");
-        }
-        if (context.isInBlock()) {
-            return statement.get();
-        }
-
-        context.commitEarly();
-        for (int round = 1; ; round++) {
-            List<Result> result = new ArrayList<>(1);
-            try {
-                context.session()
-                        .transaction()
-                        .runAsBlock(() -> result.add(statement.get()), block -> BlockCommit.run(block, context));
-                return result.getFirst();
-            } catch (MinitableException failure) {
-                result.forEach(unsent -> unsent.rows().close());
-                if (!(failure instanceof Overtaken)) {
-                    throw AtomicCommit.outsideBlock(failure);
-                }
-            }
-            Sender.giveWay(round);
-        }
-    }
 
     /** The insertions go through the statement's delivery, which counts and returns them. */
     static void hold(StatementContext context, BoundWrite write, BoundWrite.Update update, Delivery delivery) {
@@ -85,9 +50,7 @@ final class KeyUpdate {
                 }
             }
 
-            new Delivery(context, write.table(), null).write(deletions, (missed, _) -> {
-                throw new Overtaken(write.table(), missed.getFirst().key());
-            });
+            delivery.hold(deletions, Overtaken.START_OVER, _ -> {});
             delivery.write(insertions, NewRows.refusing(context, write.table()));
         }
     }

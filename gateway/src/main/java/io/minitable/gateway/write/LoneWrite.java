@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,12 +77,9 @@ public final class LoneWrite {
         return wanted;
     }
 
-    /** What the statement does if that misses. */
-    Sender.Revision revision(StatementContext context) {
-        if (rule != null) {
-            return RowChanges.withValues(context, rule, values);
-        }
-        return miss == Miss.STOPS ? NewRows.refusing(context, table()) : Sender.Revision.DROP;
+    /** Whether it locks its key whatever the row is, as a plain INSERT and any DO UPDATE do. */
+    boolean alwaysLocks() {
+        return write.action() instanceof BoundWrite.Insert && miss != Miss.CHANGES_NO_ROW;
     }
 
     boolean readsTimestamp() {
@@ -108,6 +103,7 @@ public final class LoneWrite {
                 row -> rule.changes(
                         context, List.<@Nullable Object[]>of(rule.input(row, wanted.proposed(), values)), made::add),
                 () -> rule.ifAbsent(wanted).ifPresent(made::add));
+        stored.ifPresent(row -> made.forEach(change -> RowGrowth.check(row, change)));
         return made.stream()
                 .findFirst()
                 .orElseGet(() -> Change.of(
@@ -162,10 +158,6 @@ public final class LoneWrite {
     }
 
     String tag(int rows) {
-        return tag(() -> rows).get();
-    }
-
-    Supplier<String> tag(LongSupplier rows) {
         return Writes.tag(write, rows);
     }
 }

@@ -55,13 +55,13 @@ final class NetChanges {
         return Premise.holds(next.write(), net.leavesRow() ? UNCOMMITTED : 0);
     }
 
-    /** The same patch, but only for this version of the stored row, which shows through it. The patch must apply to that. */
-    static Change pinned(Change patch, Optional<Row> stored) {
+    /** The same patch, but only for this version of the stored row, which shows through it, or for none. The patch must apply to that. */
+    static Change pinned(Change patch, long version) {
         Change pinned = Change.of(
-                stored.isPresent() ? Mutation.Kind.UPDATE : Mutation.Kind.INSERT,
+                version == 0 ? Mutation.Kind.INSERT : Mutation.Kind.UPDATE,
                 patch.key(),
                 patch.write().value(),
-                versionOf(stored));
+                version);
         CellSet named = patch.write().namedCells();
         return named == null ? pinned : pinned.naming(named);
     }

@@ -78,17 +78,24 @@ public final class NewRows implements AutoCloseable {
         if (!repeatsKey) {
             spool.interleave();
         }
-        var delivery = new Delivery(context, made, null);
+        var delivery = new Delivery(context, made, null, false);
         write(delivery);
-        return delivery.rowCount().getAsLong();
+        return delivery.rowCount();
     }
 
     /** The same, as one commit that the home decides. The table must be empty, and the keys distinct. */
     public void commitTo(Table.Stored made, CommitHome home) {
         keys.close();
         spool.interleave();
-        var part = new AtomicCommit.Part(context.source(made), spool::reader, refusing(context, table));
-        long _ = AtomicCommit.neverOvertaken(() -> AtomicCommit.run(context, List.of(part), home));
+        try (var commit = new LoneCommit(context)) {
+            long _ = commit.run(
+                    context.source(made),
+                    spool::reader,
+                    missed -> {
+                        throw duplicate(context, table, missed.key());
+                    },
+                    home);
+        }
     }
 
     public long count() {
@@ -106,16 +113,8 @@ public final class NewRows implements AutoCloseable {
 
     /** The revision of a plain INSERT, to which a change that misses is a duplicate. */
     static Sender.Revision refusing(StatementContext context, Table.Stored table) {
-        return new Sender.Revision() {
-            @Override
-            public void revise(List<Change> missed, Consumer<Change> sink) {
-                throw duplicate(context, table, missed.getFirst().key());
-            }
-
-            @Override
-            public boolean failsOnMiss() {
-                return true;
-            }
+        return (missed, _) -> {
+            throw duplicate(context, table, missed.getFirst().key());
         };
     }
 

@@ -120,7 +120,7 @@ final class OrderedGroup extends WriteGroup {
 
     private void answer(Progress progress, int statement, String tag, boolean othersWereSent) {
         try {
-            progress.succeeded(statement, () -> tag);
+            progress.succeeded(statement, tag);
         } catch (RuntimeException failure) {
             if (othersWereSent) {
                 context.markWritten();

@@ -1,18 +1,20 @@
 package io.minitable.gateway.write;
 
-import io.minitable.core.Key;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
-import io.minitable.sql.tree.Table;
+/**
+ * Ends one run of a statement, since a rival has changed a row that it was computed from. The run has written nothing, and the statement is
+ * run again from its start.
+ */
+final class Overtaken extends RuntimeException {
+    /** The revision of changes that were computed from their rows. */
+    static final Sender.Revision START_OVER = (_, _) -> {
+        throw new Overtaken(1);
+    };
 
-/** The 40001 of a block whose write rests on a row that another session has changed since. */
-final class Overtaken extends MinitableException {
+    /** How many rows the run would have changed, if it was held. */
+    final long rows;
 
-    Overtaken(Table.Stored table, Key key) {
-        super(
-                SqlState.SERIALIZATION_FAILURE,
-                "row (" + key + ") of \"" + table.name()
-                        + "\" was changed by another session while this block was open",
-                "Run the transaction again.");
+    Overtaken(long rows) {
+        super("a row has changed since the statement read it", null, false, false);
+        this.rows = rows;
     }
 }

@@ -33,6 +33,9 @@ final class Returning implements Rows {
     private final Claim spare;
     private Rows batch = () -> null;
 
+    /** That of the commit, for changes that were added before it. */
+    private long timestamp;
+
     Returning(StatementContext context, BoundWrite write) {
         this.context = context;
         this.write = write;
@@ -87,6 +90,14 @@ final class Returning implements Rows {
         }
     }
 
+    void tryOnAdded() {
+        tryOn(written.reader());
+    }
+
+    void committedAt(long commitTimestamp) {
+        timestamp = commitTimestamp;
+    }
+
     void add(Change change) {
         written.add(change);
     }
@@ -101,7 +112,11 @@ final class Returning implements Rows {
 
         List<@Nullable Object[]> rows = Rows.map(
                 takeChanges(),
-                change -> Rows.ofScan(write.table().schema(), change.key(), change.returnedRow(), change.timestamp()));
+                change -> Rows.ofScan(
+                        write.table().schema(),
+                        change.key(),
+                        change.returnedRow(),
+                        Math.max(timestamp, change.timestamp())));
         List<Scalar> outputs = write.returning().stream().map(Binding::value).toList();
         List<Scalar.Variable> inputs = write.target().columns();
         batch = Expressions.evaluate(

@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What an UPDATE, a DELETE or an ON CONFLICT DO UPDATE does to one row. For one thread at a time. */
 final class RowRule {
-    /** A guess at a bound statement and its compiled expressions. */
-    private static final int PLAN_BYTES = 8 << 10;
 
     private final BoundWrite write;
     private final TableSchema schema;
@@ -63,7 +61,6 @@ final class RowRule {
     private final List<Scalar> outputs = new ArrayList<>();
     private final Supplier<Optional<RowExpressions>> compiled;
     private final boolean readsTimestamp;
-    private boolean isCounted;
 
     /** {@code excluded} is empty except for an INSERT. */
     RowRule(
@@ -114,13 +111,6 @@ final class RowRule {
     /** Whether the condition or a new value may depend on the row's commit timestamp. */
     boolean readsTimestamp() {
         return readsTimestamp;
-    }
-
-    /** About what it takes on the heap, the first time that it is asked, and 0 afterwards. */
-    long takeUncountedBytes() {
-        long bytes = isCounted ? 0 : PLAN_BYTES + Trees.heapBytes(Trees.append(outputs, condition));
-        isCounted = true;
-        return bytes;
     }
 
     /** Scans the table for the rows that meet the condition. */

@@ -232,11 +232,6 @@ final class Subqueries implements AutoCloseable {
         }
     }
 
-    /** Whether the write needs it to stay open, for as long as its expressions may be computed. */
-    boolean holdsSomething() {
-        return snapshot != null || heldBytes > 0;
-    }
-
     @Override
     public void close() {
         claim.close();

@@ -73,7 +73,6 @@ final class SweptDelete {
     static Optional<SweptDelete> of(StatementContext context, BoundWrite write, RowChanges fromRows) {
         if (!(write.action() instanceof BoundWrite.Delete(Scalar condition))
                 || !write.returning().isEmpty()
-                || context.isInBlock()
                 || Scalars.contains(condition, part -> part instanceof Scalar.Subquery || Scalars.isVolatile(part))) {
             return Optional.empty();
         }

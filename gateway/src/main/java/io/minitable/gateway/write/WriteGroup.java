@@ -23,8 +23,11 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
         /** Runs one wait, under the time limit of a statement and where it can be cancelled. */
         <T> T await(Supplier<T> wait);
 
-        /** Answers the client. Statements come in their order. The tag may change until the transaction has been committed. */
-        void succeeded(int statement, Supplier<String> tag);
+        /** Answers the client. Statements come in their order. */
+        void succeeded(int statement, String tag);
+
+        /** Whether the last statement is known to be that of its transaction. */
+        boolean endsTransaction();
 
         /** Hears that keeping the order of the statements has made them wait for many commits in turn. */
         void wasSlowedByOrder(int commits);
@@ -49,7 +52,9 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** An empty group. Its statements are held, unless the session has asked for them to go row by row. */
     public static WriteGroup of(StatementContext context, Table table, ReadSize readSize) {
-        if (context.isInBlock() || context.session().transaction().spansStatements()) {
+        if (context.isInBlock()
+                || !context.held().isEmpty()
+                || context.session().transaction().spansStatements()) {
             return new HeldGroup(context, table, readSize);
         }
         return context.session().settings().get(KnownSettings.BATCH_ORDER).equals(KnownSettings.BY_KEY)
@@ -68,9 +73,7 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** Adds the statement, unless it has to wait until these have been answered. */
     public final boolean add(LoneWrite next) {
-        // Otherwise a long pipeline would be gathered again, in vain, for each of its statements.
-        boolean cannotRun = statements.isEmpty() && context.mustCommitBefore(table);
-        if (cannotRun || next.table().id() != table.id() || !takes(next)) {
+        if (next.table().id() != table.id() || !takes(next)) {
             return false;
         }
         bytes += next.sizeBytes();
@@ -82,9 +85,7 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** Runs some of the first statements, perhaps none, and returns how many. The others have had no effect. */
     public final int run(Progress progress) {
-        if (context.mustCommitBefore(table)) {
-            return 0;
-        }
+
         try (held;
                 oldRows) {
             return send(progress);

@@ -5,6 +5,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.estimate.WriteGuard;
+import io.minitable.gateway.statement.LocksLostException;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
@@ -17,6 +18,7 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
@@ -25,27 +27,26 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Plans INSERT, UPDATE and DELETE, and picks the cheapest way that is right. */
 public final class Writes {
-    /** A DELETE beside other statements is held with them up to so many rows. Beyond that, it is swept. */
-    private static final int MAX_HELD_DELETES = 1_000_000;
+    /** A DELETE that is alone in its transaction is one commit up to so many rows. Beyond that, it is swept. */
+    private static final int MAX_COMMITTED_DELETES = 1_000_000;
 
-    /** What a statement's subqueries count for, so that a transaction keeps only some dozens of snapshots. */
-    private static final int SUBQUERIES_BYTES = 1 << 20;
+    /** Each run keeps its locks. If new rows have overtaken so many, the next keeps the table's other writers out. */
+    private static final int RUNS_BEFORE_TABLE_LOCK = 4;
 
     private final StatementContext context;
     private final BoundWrite write;
     private final Returning returning;
     private final Delivery delivery;
 
-    private Writes(StatementContext context, BoundWrite write) {
+    private Writes(StatementContext context, BoundWrite write, boolean mustHold) {
         this.context = context;
         this.write = write;
         this.returning = new Returning(context, write);
-        this.delivery = new Delivery(context, write.table(), write.returning().isEmpty() ? null : returning);
+        this.delivery = new Delivery(
+                context, write.table(), write.returning().isEmpty() ? null : returning, mustHold || write.changesKey());
     }
 
     public static Plan plan(Statement.Write statement, Parameters parameters, StatementContext context) {
@@ -58,9 +59,7 @@ public final class Writes {
                 context.repeatOnlyIn(later -> (!written.columns().isEmpty() || keepsPositions(write.table(), later))
                         && Trees.scans(insert.source()).stream().allMatch(scan -> keepsPositions(scan.table(), later)));
             }
-            return write.changesKey()
-                    ? KeyUpdate.inSomeBlock(context, write, () -> run(context, write))
-                    : run(context, write);
+            return run(context, write);
         });
     }
 
@@ -90,16 +89,42 @@ public final class Writes {
         if (context.isInBlock() && Returning.needsTimestamp(bound)) {
             throw StatementContext.noTimestampYet();
         }
+        if (bound.changesKey() && Returning.needsTimestamp(bound)) {
+            throw Errors.unsupported("RETURNING _commit_ts from an UPDATE of a key", "Read it afterwards.");
+        }
         context.awaitEarlierWrites();
+        return runUntilNotOvertaken(context, bound, table);
+    }
+
+    private static Result runUntilNotOvertaken(StatementContext context, BoundWrite bound, Catalog.Table table) {
+        boolean isAlone = !context.session().transaction().holdsNextWrite();
+        int tableLocks = context.held().locks().tableCount();
+        try {
+            for (int run = 1; ; run++) {
+                try {
+                    return runOnce(context, bound, run > 1);
+                } catch (Overtaken overtaken) {
+                    context.services().meters().rowsRetried().increment();
+                    if (run >= RUNS_BEFORE_TABLE_LOCK && overtaken.rows > 1) {
+                        context.held().locks().lockTable(context, table);
+                    }
+                } catch (LocksLostException lost) {
+                    if (!isAlone) {
+                        throw lost;
+                    }
+                    context.session().transaction().discardHeld();
+                }
+                Sender.giveWay(run);
+            }
+        } finally {
+            context.held().locks().keepFirstTables(tableLocks);
+        }
+    }
+
+    private static Result runOnce(StatementContext context, BoundWrite bound, boolean mustHold) {
         var subqueries = new Subqueries(context, bound);
         try {
-            var writes = new Writes(context, subqueries.fix());
-            Result result = writes.run(picksByTables(bound));
-            if (subqueries.holdsSomething() && writes.delivery.isRevisable()) {
-                context.held().keepRevisable(SUBQUERIES_BYTES);
-                context.held().closeAtEnd(subqueries::close);
-                return result;
-            }
+            Result result = new Writes(context, subqueries.fix(), mustHold).run(picksByTables(bound));
             return new Result(
                     Rows.of(result.rows(), () -> {
                         subqueries.close();
@@ -132,8 +157,8 @@ public final class Writes {
                 case BoundWrite.Update update -> change(update.condition(), update.assignments(), mustScan);
                 case BoundWrite.Delete delete -> change(delete.condition(), List.of(), mustScan);
             }
-            Supplier<String> tag = tag(write, delivery.rowCount());
-            return new Result(returning, _ -> tag.get());
+            String tag = tag(write, delivery.rowCount());
+            return new Result(returning, _ -> tag);
         } catch (RuntimeException failure) {
             returning.close();
             throw failure;
@@ -148,10 +173,8 @@ public final class Writes {
         };
     }
 
-    /** The command tag, with the count as it is when that is asked for. */
-    static Supplier<String> tag(BoundWrite write, LongSupplier rows) {
-        String prefix = command(write) + (write.action() instanceof BoundWrite.Insert ? " 0 " : " ");
-        return () -> prefix + rows.getAsLong();
+    static String tag(BoundWrite write, long rows) {
+        return command(write) + (write.action() instanceof BoundWrite.Insert ? " 0 " : " ") + rows;
     }
 
     private void change(Scalar condition, List<BoundWrite.Assignment> assignments, boolean mustScan) {
@@ -165,7 +188,8 @@ public final class Writes {
             changeByKeys(picked.keys(), rule, fromRows);
             return;
         }
-        Optional<SweptDelete> sweep = mustScan ? Optional.empty() : SweptDelete.of(context, write, fromRows);
+        Optional<SweptDelete> sweep =
+                mustScan || delivery.isHeld() ? Optional.empty() : SweptDelete.of(context, write, fromRows);
         try (Spool changes = Spool.of(context)) {
             if (sweep.isEmpty()) {
                 rule.scan(context, changes::add);
@@ -173,9 +197,7 @@ public final class Writes {
                 write(changes, fromRows);
                 return;
             }
-            long limit = delivery.mayHold() ? MAX_HELD_DELETES : Spool.BATCH_ROWS;
-            if (scanFewerThan(limit, rule, changes)) {
-                write(changes, fromRows);
+            if (tryDelete(rule, changes, fromRows)) {
                 return;
             }
         }
@@ -183,13 +205,19 @@ public final class Writes {
         delivery.addSent(sweep.get().run());
     }
 
-    /** False if there are so many rows, or more than the spool takes. */
-    private boolean scanFewerThan(long limit, RowRule rule, Spool changes) {
+    /** False, with nothing written, if the rows are to be swept: they are too many, or only a sweep finds room on the tablets' disks. */
+    private boolean tryDelete(RowRule rule, Spool changes, RowChanges fromRows) {
+        long limit = context.session().transaction().commitsAtomically() ? MAX_COMMITTED_DELETES : Spool.BATCH_ROWS;
+        rule.scan(context, limit, changes::add);
+        if (changes.count() == limit) {
+            return false;
+        }
         try {
-            rule.scan(context, limit, changes::add);
-            return changes.count() < limit;
+            changes.interleave();
+            write(changes, fromRows);
+            return true;
         } catch (MinitableException failure) {
-            if (failure.is(SqlState.LIMIT_EXCEEDED) && changes.count() >= Spool.BATCH_ROWS) {
+            if (failure.is(SqlState.DISK_FULL) && changes.count() >= Spool.BATCH_ROWS) {
                 return false;
             }
             throw failure;
@@ -208,7 +236,13 @@ public final class Writes {
                 write(changes, Sender.Revision.DROP);
             } else {
                 keys.forEach(key -> toRead.add(Change.toRead(key)));
+                if (context.session().transaction().isRepeatable()) {
+                    delivery.lock(toRead::reader);
+                }
                 fromRows.readAndWrite(toRead, changes);
+                if (delivery.rowCount() < keys.size()) {
+                    context.held().locks().noteRead();
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ class PortalTest {
                     "COMMIT", () -> portal.cancellation().cancel(SqlState.QUERY_CANCELED.error("too late"))));
 
             assertThat(portal.next()).isNull();
-            assertThat(portal.tag(0).get()).isEqualTo("COMMIT");
+            assertThat(portal.tag(0)).isEqualTo("COMMIT");
         }
     }
 }

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.gateway.statement.SpoolSpace;
-import io.minitable.gateway.write.HeldLog.Effect;
 import io.minitable.gateway.write.HeldLog.Entry;
 import io.minitable.protocol.Mutation;
 import io.minitable.rpc.memory.MemoryAccount;
@@ -18,6 +17,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -42,8 +43,7 @@ class HeldLogTest {
             for (int step = 1; step <= 6_000; step++) {
                 Key key = Key.of((long) random.nextInt(KEYS));
                 Change change = change(key, random);
-                var entry =
-                        new Entry(step, Effect.APPLIED, change, random.nextBoolean() ? change : change(key, random));
+                var entry = new Entry(key, step, random.nextInt(4) == 0 ? null : change.write());
                 byPosition.put(log.length(), entry);
                 log.append(entry);
                 if (step % 500 == 0) {
@@ -64,22 +64,19 @@ class HeldLogTest {
     }
 
     private static void requireSame(HeldLog log, Collection<Entry> entries) {
-        Map<Key, List<Entry>> chains = entries.stream()
-                .collect(Collectors.groupingBy(entry -> entry.change().key()));
-        assertThat(log.keys()).isEqualTo(chains.size());
+        Map<Key, Entry> lasts =
+                entries.stream().collect(Collectors.toMap(Entry::key, entry -> entry, (_, later) -> later));
         for (long number = 0; number < KEYS; number++) {
-            assertThat(log.chain(Key.of(number))).isEqualTo(chains.getOrDefault(Key.of(number), List.of()));
+            assertThat(log.last(Key.of(number))).isEqualTo(Optional.ofNullable(lasts.get(Key.of(number))));
         }
         List<Change> nets = new ArrayList<>();
-        Batches batches = log.nets(_ -> true);
-        for (List<Change> batch = batches.takeBatch(); !batch.isEmpty(); batch = batches.takeBatch()) {
-            nets.addAll(batch);
-        }
+        log.latest(entry -> Optional.ofNullable(entry.net())).forEach(nets::addAll);
         assertThat(nets)
-                .isEqualTo(chains.values().stream()
-                        .map(List::getLast)
-                        .sorted(Comparator.comparingInt(Entry::statement))
+                .map(Change::write)
+                .isEqualTo(lasts.values().stream()
+                        .sorted(Comparator.comparingLong(Entry::version))
                         .map(Entry::net)
+                        .filter(Objects::nonNull)
                         .toList());
     }
 }

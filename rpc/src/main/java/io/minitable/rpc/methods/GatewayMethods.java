@@ -2,6 +2,7 @@ package io.minitable.rpc.methods;
 
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ListSessionsRequest;
+import io.minitable.protocol.LockWaitList;
 import io.minitable.protocol.PanelList;
 import io.minitable.protocol.RecentHistogramList;
 import io.minitable.protocol.SessionList;
@@ -25,6 +26,10 @@ public final class GatewayMethods {
 
     public static final Method<Empty, RecentHistogramList> RECENT_HISTOGRAMS =
             Method.live("gateway.recent_histograms", Empty.parser(), RecentHistogramList.parser());
+
+    /** It needs {@code Gate.TRANSACTION_LOCKS}. */
+    public static final Method<Empty, LockWaitList> LIST_LOCK_WAITS =
+            Method.live("gateway.list_lock_waits", Empty.parser(), LockWaitList.parser());
 
     private GatewayMethods() {}
 }

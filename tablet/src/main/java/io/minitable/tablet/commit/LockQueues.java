@@ -180,7 +180,10 @@ public final class LockQueues {
         /** A lock or a claim that is in its way, and one that it may not wait for if there is any. */
         @Nullable
         LockedKey obstacleOf(Waiter waiter, Replica replica) {
-            LockedKey found = null;
+            LockedKey found = replica.tablet().parts().tableLockBefore(waiter.stage);
+            if (found != null) {
+                return found;
+            }
             for (int i = 0; i < waiter.keys.size(); i++) {
                 LockedKey obstacle = obstacleAt(i, waiter, replica);
                 if (obstacle != null && !waiter.mayWaitFor(obstacle)) {
@@ -197,7 +200,10 @@ public final class LockQueues {
             if (owner != null && owner.id().equals(waiter.stage.getCommit())) {
                 return null;
             }
-            NavigableSet<Waiter> line = claims.isEmpty() ? null : claims.get(key);
+            // Whoever claims the key may be waiting for this commit's other locks, and it gives those up for nobody.
+            boolean passesClaims = (waiter.stage.getHasLocksInTable() && waiter.stage.getWaitsFor() == Stage.Rivals.ANY)
+                    || replica.tablet().parts().hasTableLock(waiter.stage.getCommit());
+            NavigableSet<Waiter> line = claims.isEmpty() || passesClaims ? null : claims.get(key);
             Stage eldest = line == null || BY_AGE.compare(line.first(), waiter) >= 0 ? null : line.first().stage;
             if (eldest != null && !eldest.getCommit().equals(waiter.stage.getCommit())) {
                 return lock(index, eldest.getCommit(), eldest.getBeganAt(), false);

@@ -105,7 +105,9 @@ final class CommitProposer {
     }
 
     CompletableFuture<CommitState> step(Key key, CommitStep step) {
-        if (waiting.size() >= MAX_WAITING || !isOpen()) {
+        if (waiting.size() >= MAX_WAITING
+                || (step.hasLockTable() && !Gate.TRANSACTION_LOCKS.isOpenAt(replicas.clusterVersion()))
+                || !isOpen()) {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " cannot log a commit's step just now"));
         }

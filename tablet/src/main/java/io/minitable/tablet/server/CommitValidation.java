@@ -27,6 +27,7 @@ final class CommitValidation {
         Stage stage = request.getStage();
         require(stage.hasCommit(), "a stage needs its commit's id");
         require(request.getOrder() == WriteRequest.Order.TOGETHER, "a commit's mutations share one timestamp");
+        require(stage.getWhole() || !stage.hasLocks(), "only a whole commit takes the place of its locks");
         if (stage.hasHold() || stage.getWhole()) {
             validate(stage.getHold(), clock);
         }
@@ -55,7 +56,7 @@ final class CommitValidation {
                 require(!outcome.hasDoubt() || outcome.getCommitTimestamp() == 0, "only an abort can be in doubt");
                 requireTime(outcome.getCommitTimestamp(), clock);
             }
-            case RENEW, ALL_TOLD -> {}
+            case RENEW, ALL_TOLD, LOCK_TABLE -> {}
             case STEP_NOT_SET -> throw SqlState.INVALID_PARAMETER_VALUE.error("the request names no step");
         }
     }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.Gate;
 import io.minitable.core.HashBand;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -41,6 +42,11 @@ final class StageAdmission {
     /** Null if the request may go on. */
     @Nullable
     MinitableException refusalOf(Stage stage, Replica leader) {
+        if ((stage.hasLocks() || stage.getHasLocksInTable()) && !Gate.TRANSACTION_LOCKS.isOpenAt(cluster.version())) {
+            return SqlState.OVERLOADED.error(
+                    "tablet server " + serverName + " has not heard that the upgrade is finished",
+                    "Nothing was written. Check that most of the controllers are up, and try again.");
+        }
         Parts parts = leader.tablet().parts();
         if (parts.all().size() >= MAX_PARTS && parts.get(stage.getCommit()) == null) {
             return SqlState.OVERLOADED.error(

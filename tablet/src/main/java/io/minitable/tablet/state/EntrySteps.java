@@ -60,6 +60,7 @@ final class EntrySteps {
         CommitStep step = logged.getStep();
         CommitPart part = parts.get(step.getCommit());
         CommitOutcome outcome = null;
+        CommitPart rival = null;
         switch (step.getStepCase()) {
             case HOLD -> {
                 MinitableException refusal = tablet.refusalOfWrites();
@@ -75,6 +76,13 @@ final class EntrySteps {
                     tell(part, outcome);
                 }
             }
+            case LOCK_TABLE -> {
+                MinitableException refusal = tablet.refusalOfWrites();
+                if (refusal != null) {
+                    return new WriteResult.Refused(refusal);
+                }
+                rival = parts.lockTable(step.getCommit(), step.getLockTable().getBeganAt(), ++time);
+            }
             case TELL -> tell(part, step.getTell());
             case ALL_TOLD -> outcomes.noteAllTold(step.getCommit());
             case RENEW, STEP_NOT_SET -> throw new IllegalStateException("the log holds a step that does nothing");
@@ -82,6 +90,9 @@ final class EntrySteps {
         CommitState.Builder state = parts.state(
                         step.getCommit(), tablet.record().getKeys(), time)
                 .setAheadMicros(Overrun.smallLead(entry, time));
+        if (rival != null) {
+            state.setRival(rival.id());
+        }
         return new WriteResult.Staged(
                 List.of(), List.of(), (outcome == null ? state : state.setOutcome(outcome)).build());
     }

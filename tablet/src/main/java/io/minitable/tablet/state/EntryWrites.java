@@ -239,7 +239,8 @@ final class EntryWrites {
     }
 
     private boolean isLocked(Key key) {
-        return parts.contest(key, CommitId.getDefaultInstance()) != null;
+        return parts.contest(key, CommitId.getDefaultInstance()) != null
+                || parts.contestTable(CommitId.getDefaultInstance()) != null;
     }
 
     /** Whether it comes after a mutation of its key that met a lock, and will be sent again. Any other result would break that chain. */

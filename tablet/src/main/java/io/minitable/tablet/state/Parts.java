@@ -9,6 +9,7 @@ import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CommitState;
 import io.minitable.protocol.Hold;
 import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.LockedKey;
 import io.minitable.protocol.PartRecord;
 import io.minitable.protocol.Stage;
 import io.minitable.protocol.StagedRow;
@@ -49,6 +50,12 @@ public final class Parts {
      * locked here. A tablet lets go of it with its last part.
      */
     private LockIndex<CommitId> locks;
+
+    /** The latest part that locks the whole table. It may have been dropped. */
+    private @Nullable CommitPart tableLock;
+
+    /** As in {@link CommitState}. It is no part of the replicated state, and begins with the first part that this replica sees made. */
+    private long lastCommitAt;
 
     private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
     private final List<UnsavedRow> unsavedRows = new ArrayList<>();
@@ -93,6 +100,60 @@ public final class Parts {
         return owner;
     }
 
+    /** The table lock that keeps out a writer with this id, which is then wanted. Single writes have the default id. */
+    @Nullable
+    CommitPart contestTable(CommitId own) {
+        if (tableLock == null
+                || tableLock.state() != State.STAGED
+                || tableLock.id().getHigh() == own.getHigh()) {
+            return null;
+        }
+        tableLock.noteWanted();
+        return tableLock;
+    }
+
+    /** The same for a stage, as a lock on its first key. That counts as older than any commit, so none waits for it with locks of its own unseen. */
+    public @Nullable LockedKey tableLockBefore(Stage stage) {
+        CommitPart lock = stage.getHasLocksInTable() ? null : contestTable(stage.getCommit());
+        return lock == null ? null : LockedKey.newBuilder().setCommit(lock.id()).build();
+    }
+
+    /** Whether a commit's transaction has a table lock here. */
+    public boolean hasTableLock(CommitId commit) {
+        return tableLock != null
+                && tableLock.state() == State.STAGED
+                && tableLock.id().getHigh() == commit.getHigh();
+    }
+
+    /** Makes the commit's part a table lock, unless another has one. Returns a part that it has yet to wait for. */
+    @Nullable
+    CommitPart lockTable(CommitId commit, long beganAt, long time) {
+        CommitPart other = tableLock != null
+                        && tableLock.state() == State.STAGED
+                        && !tableLock.id().equals(commit)
+                ? tableLock
+                : null;
+        if (other == null && !byId.containsKey(commit)) {
+            CommitPart part = open(
+                    Stage.newBuilder().setCommit(commit).setBeganAt(beganAt).build(), Long.MAX_VALUE, time);
+            update(part, part.record().toBuilder().setLocksTable(true));
+            tableLock = part;
+        }
+        List<CommitPart> rivals = other != null
+                ? List.of(other)
+                : byId.values().stream()
+                        .filter(part -> part.id().getHigh() != commit.getHigh()
+                                && (!part.isDecided() || part.commitTimestamp() > time))
+                        .toList();
+        rivals.forEach(CommitPart::noteWanted);
+        return rivals.stream().min(Comparator.comparing(CommitPart::isDecided)).orElse(null);
+    }
+
+    /** Notes that a commit has taken effect on these keys at this time, or may have. */
+    void noteCommit(long time) {
+        lastCommitAt = Math.max(lastCommitAt, time);
+    }
+
     /** Whether one is held, committed or in doubt, so that its rows must not vanish. */
     public boolean hasPromises() {
         return hasPromisesBesides(CommitId.getDefaultInstance());
@@ -115,7 +176,8 @@ public final class Parts {
 
     /** What a tablet with these keys has of a commit at this time. */
     public CommitState.Builder state(CommitId commit, KeySpan keys, long time) {
-        CommitState.Builder state = CommitState.newBuilder().setKeys(keys).setTime(time);
+        CommitState.Builder state =
+                CommitState.newBuilder().setKeys(keys).setTime(time).setLastCommitAt(lastCommitAt);
         CommitPart part = byId.get(commit);
         if (part != null && part.state() != State.DROPPED) {
             part.describe(state);
@@ -142,7 +204,14 @@ public final class Parts {
 
     /** Takes a record that is saved already. */
     void load(PartRecord record) {
-        byId.put(record.getCommit(), new CommitPart(record, pages));
+        add(new CommitPart(record, pages));
+    }
+
+    private void add(CommitPart part) {
+        byId.put(part.id(), part);
+        if (part.record().getLocksTable() && part.state() == State.STAGED) {
+            tableLock = part;
+        }
     }
 
     /** Takes a row that is saved already, after the record of its part. */
@@ -177,6 +246,7 @@ public final class Parts {
                     pages);
             byId.put(part.id(), part);
             unsaved.add(part.id());
+            lastCommitAt = lastCommitAt == 0 ? time : lastCommitAt;
         } else if (screenedVersion < part.record().getScreenedVersion()) {
             update(part, part.record().toBuilder().setScreenedVersion(screenedVersion));
         }
@@ -212,6 +282,7 @@ public final class Parts {
         if (!part.isDecided()) {
             boolean commits = outcome.getKind() == CommitOutcome.Kind.COMMITTED
                     && part.earliest() <= outcome.getCommitTimestamp();
+            noteCommit(commits ? outcome.getCommitTimestamp() : 0);
             update(part, part.record().toBuilder().setOutcome(commits ? outcome : Outcomes.ABORTED));
         }
     }
@@ -308,9 +379,10 @@ public final class Parts {
     /** Removes the keys from this one on, and returns their parts, none of which is saved. Both sides keep each part. */
     Parts cutAt(Key key) {
         Parts upper = new Parts(pages.newSibling());
-        byId.forEach((commit, part) -> {
+        upper.lastCommitAt = lastCommitAt;
+        byId.values().forEach(part -> {
             CommitPart upperPart = part.cutAt(key, upper.pages);
-            upper.byId.put(commit, upperPart);
+            upper.add(upperPart);
             pages.add(-upperPart.pageBytes());
             upper.pages.add(upperPart.pageBytes());
         });

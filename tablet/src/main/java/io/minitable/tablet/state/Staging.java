@@ -67,7 +67,7 @@ final class Staging {
         if (earlier != null && earlier.state() != CommitPart.State.STAGED) {
             return repeat(earlier, keys);
         }
-        List<LockedKey> locked = lockedByOthers(stage.getCommit(), keys);
+        List<LockedKey> locked = lockedByOthers(stage, stage.getCommit(), keys);
         if (!locked.isEmpty()) {
             return new WriteResult.Staged(
                     List.of(), locked, state(stage.getCommit()).build());
@@ -130,9 +130,11 @@ final class Staging {
         }
         boolean hasAllRoom = writes.hasReadNothing();
         long timestamp = writes.takeTimestamp(write);
-        List<LockedKey> locked = lockedByOthers(CommitId.getDefaultInstance(), keys);
+        CommitPart own = stage.hasLocks() ? parts.get(stage.getCommit()) : null;
+        boolean mayCommit = !stage.hasLocks() || hasKept(own, stage.getLocks());
+        List<LockedKey> locked = lockedByOthers(stage, own == null ? CommitId.getDefaultInstance() : own.id(), keys);
         List<Tested> tests = new ArrayList<>(keys.size());
-        for (int i = 0; i < keys.size() && locked.isEmpty(); i++) {
+        for (int i = 0; i < keys.size() && mayCommit && locked.isEmpty(); i++) {
             if (writes.hasReadEnough()) {
                 if (!hasAllRoom) {
                     return new WriteResult.LeftOut();
@@ -149,6 +151,10 @@ final class Staging {
                 writes.add(write.getMutations(i), change);
             }
         }
+        if (own != null) {
+            parts.lapse(own);
+        }
+        parts.noteCommit(commits ? timestamp : 0);
         CommitOutcome outcome = commits ? Outcomes.committedAt(timestamp) : Outcomes.ABORTED;
         outcomes.add(OutcomeRecord.newBuilder()
                 .setCommit(stage.getCommit())
@@ -157,6 +163,13 @@ final class Staging {
                 .setDeadline(stage.getHold().getDeadline())
                 .build());
         return ended(stage, outcome, keys, results, locked);
+    }
+
+    private boolean hasKept(@Nullable CommitPart part, Stage.Locks locks) {
+        return part != null
+                && part.state() == CommitPart.State.STAGED
+                && part.madeAt() == locks.getMadeAt()
+                && range.encloses(Messages.range(locks.getKeys()));
     }
 
     private WriteResult ended(
@@ -191,7 +204,11 @@ final class Staging {
                 : new Tested(STAGED, new Change(key, hash, timestamp, before, after));
     }
 
-    private List<LockedKey> lockedByOthers(CommitId own, List<Key> keys) {
+    private List<LockedKey> lockedByOthers(Stage stage, CommitId own, List<Key> keys) {
+        LockedKey table = parts.tableLockBefore(stage);
+        if (table != null) {
+            return List.of(table);
+        }
         List<LockedKey> locked = new ArrayList<>();
         for (int i = 0; i < keys.size(); i++) {
             CommitPart rival = parts.contest(keys.get(i), own);
