@@ -90,20 +90,21 @@ public final class SplitAtPartitions {
     }
 
     private Optional<Relation> split(Relation query) {
-        return Optional.of(rewrite(query)).filter(rest -> !Trees.reads(rest, read));
+        return Optional.of(rewrite(query, true)).filter(rest -> !Trees.reads(rest, read));
     }
 
-    private Relation rewrite(Relation operator) {
+    /** {@link CountValues} may leave an aggregate that it could rewrite again, so what it has made is split without it. */
+    private Relation rewrite(Relation operator, boolean mayCountValues) {
         Optional<Local> local = localOf(operator);
         if (local.isPresent()) {
             return local.get().dropsGroups ? reduced(operator, local.get()) : operator;
         }
         Optional<Relation> inTwoSteps = switch (operator) {
             case Limit limit when limit.count() < Long.MAX_VALUE - limit.offset() -> first(limit);
-            case Aggregation aggregation -> aggregated(aggregation);
+            case Aggregation aggregation -> aggregated(aggregation, mayCountValues);
             default -> Optional.empty();
         };
-        return inTwoSteps.orElseGet(() -> Trees.mapChildren(operator, this::rewrite));
+        return inTwoSteps.orElseGet(() -> Trees.mapChildren(operator, child -> rewrite(child, mayCountValues)));
     }
 
     private Relation reduced(Relation reduction, Local below) {
@@ -120,7 +121,7 @@ public final class SplitAtPartitions {
                 .map(leaders -> new Limit(new Sort(leaders, sort.keys()), limit.count(), limit.offset()));
     }
 
-    private Optional<Relation> aggregated(Aggregation aggregation) {
+    private Optional<Relation> aggregated(Aggregation aggregation, boolean mayCountValues) {
         Optional<Local> local = groupsOf(aggregation.input());
         if (local.isEmpty() || !aggregation.scalars().stream().allMatch(Trees::isMovable)) {
             return Optional.empty();
@@ -130,7 +131,7 @@ public final class SplitAtPartitions {
                 .filter(aggregate -> !SplitAggregates.isPlain(aggregate))
                 .toList();
         if (!others.isEmpty()) {
-            return byValues(aggregation, others);
+            return mayCountValues ? byValues(aggregation, others) : Optional.empty();
         }
         var split = new SplitAggregates(variables, aggregation.keys());
         List<Binding> results = Binding.mapAll(aggregation.aggregates(), call -> split.merged((Aggregate) call));
@@ -145,7 +146,7 @@ public final class SplitAtPartitions {
         List<Optional<Scalar>> counted =
                 aggregates.stream().map(CountValues::countedValue).distinct().toList();
         return counted.size() == 1 && aggregation.groupingSets().isEmpty()
-                ? counted.getFirst().map(value -> rewrite(CountValues.apply(aggregation, value, variables)))
+                ? counted.getFirst().map(value -> rewrite(CountValues.apply(aggregation, value, variables), false))
                 : Optional.empty();
     }
 

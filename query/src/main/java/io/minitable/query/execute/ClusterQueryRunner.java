@@ -17,6 +17,7 @@ import io.minitable.rpc.cluster.WatermarkOffers;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.tree.Interrupts;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
@@ -89,7 +90,9 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
-        return HistoryRead.answer(bound, context, services.cluster()::catalog, histories, this::answer);
+        return Interrupts.checking(
+                context.cancellation()::check,
+                () -> HistoryRead.answer(bound, context, services.cluster()::catalog, histories, this::answer));
     }
 
     @Override
@@ -142,8 +145,10 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
-        return HistoryRead.of(bound, context, services.cluster().catalog(), histories)
-                .apply(this::explainKept);
+        return Interrupts.checking(
+                context.cancellation()::check,
+                () -> HistoryRead.of(bound, context, services.cluster().catalog(), histories)
+                        .apply(this::explainKept));
     }
 
     private List<String> explainKept(BoundQuery bound, QueryContext context) {
@@ -178,16 +183,17 @@ public final class ClusterQueryRunner implements QueryRunner {
                     query,
                     List.of(),
                     List.of(),
-                    new JoinedPlan(narrow.plan(0L)),
+                    new JoinedPlan(narrow.plan(null)),
                     services.cluster().catalog());
         }
         WatermarkReading reading = new WatermarkChoice(services.watermarks(), rates, context).current();
+        long watermark = services.expectedWatermark();
         Surveyor surveyor = Surveyor.of(reading, services.plans().memoryFor(context));
         return Explanation.of(
                 query,
                 surveyor.reads(query).values(),
                 surveyor.valueReads(query).values(),
-                query.joinedPlan(0).orElseGet(() -> new JoinedPlan(query.plan(0L))),
+                query.joinedPlan(watermark).orElseGet(() -> new JoinedPlan(query.plan(watermark))),
                 reading.catalog());
     }
 

@@ -12,6 +12,7 @@ import io.minitable.estimate.Formula;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Spools;
 import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.tree.Interrupts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -63,18 +64,17 @@ final class Engines implements AutoCloseable {
         WorkerSession session = workers.session();
         try {
             return cancellation.interruptibly(
-                    session::cancel,
-                    () -> session.isolating(
-                            () -> attempt(new Execution(session, spools, dataflows, cancellation), query)));
+                    session::cancel, () -> session.isolating(() -> attempt(session, cancellation, query)));
         } catch (RuntimeException | Error failure) {
             session.close();
             throw failure;
         }
     }
 
-    private <T> T attempt(Execution execution, Function<Execution, T> query) {
+    private <T> T attempt(WorkerSession session, Cancellation cancellation, Function<Execution, T> query) {
+        var execution = new Execution(session, spools, dataflows, cancellation);
         try {
-            T result = query.apply(execution);
+            T result = Interrupts.checking(cancellation::check, () -> query.apply(execution));
             execution.handOver();
             return result;
         } catch (RuntimeException | Error failure) {

@@ -85,7 +85,7 @@ final class ExactQuery {
                                 ? lookups.get()
                                         .keys(new KeyLookups.Effort((_, _) -> false, null), context.withoutSnapshot())
                                 : cheapKeys(services.vainLookups(), context))
-                .plan(0L)
+                .plan(services.expectedWatermark())
                 .reads()
                 .stream()
                 .filter(read -> switch (read) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * it decides can rest on their values.
  *
  * <p>It might have done better with the values, as when a time narrows the range of keys. So a stage is kept only if it comes out
- * just as it does for a query with real values. The later stages are then made for each query.
+ * just as it does for a query with real values. The later stages are then made for each query, as they are for
+ * one that calls {@code minitable_watermark()}.
  *
  * @param plan null unless it is kept
  */
@@ -36,17 +37,18 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
                     || !literals.putInto(generic.digits().relation())
                             .equals(example.digits().relation())) {
                 return Optional.empty();
-            } else if (generic.estimates().inquiry().awaitsFindings()
-                    && !generic.estimates().inquiry().limitedColumns().isEmpty()) {
-                // It only asks for the limits, and is never run.
+            }
+            // Such a query is never run.
+            boolean onlyAsksForLimits = generic.estimates().inquiry().awaitsFindings()
+                    && !generic.estimates().inquiry().limitedColumns().isEmpty();
+            if (onlyAsksForLimits || generic.readsWatermark()) {
                 return Optional.of(new GenericPlan(generic, null, false));
             }
-            // The watermarks differ, so that a plan which has its watermark in it is not kept.
             Optional<JoinedPlan> joined = generic.joinedPlan(0);
             JoinedPlan plan = joined.orElseGet(() -> new JoinedPlan(generic.plan(0L)));
-            Optional<JoinedPlan> exampleJoined = example.joinedPlan(1);
+            Optional<JoinedPlan> exampleJoined = example.joinedPlan(0);
             boolean isSame = joined.isPresent() == exampleJoined.isPresent()
-                    && literals.putInto(plan).equals(exampleJoined.orElseGet(() -> new JoinedPlan(example.plan(1L))));
+                    && literals.putInto(plan).equals(exampleJoined.orElseGet(() -> new JoinedPlan(example.plan(0L))));
             return Optional.of(new GenericPlan(generic, isSame ? plan : null, joined.isPresent()));
         } catch (MinitableException failure) {
             if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {

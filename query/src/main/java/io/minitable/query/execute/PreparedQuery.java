@@ -66,6 +66,8 @@ record PreparedQuery(
         GenericPlan.@Nullable Use reused,
         Variables forPlans,
         Function<Read.Virtual, Feed> virtualRows) {
+    private static final String WATERMARK = "minitable_watermark";
+
     PreparedQuery(
             Estimates estimates,
             ExactDigits digits,
@@ -154,6 +156,13 @@ record PreparedQuery(
         return isExact() || Probe.allIn(query).isEmpty()
                 ? shared
                 : new Relation.With("probed", CommonUse.unmarked(query), shared);
+    }
+
+    /** If not, it has the same plan at every watermark. */
+    boolean readsWatermark() {
+        return Trees.containsScalar(
+                digits.relation(),
+                part -> part instanceof Call call && call.name().equals(WATERMARK));
     }
 
     /** The plan at this watermark. */
@@ -256,7 +265,7 @@ record PreparedQuery(
 
     private Relation at(@Nullable Long watermark) {
         return fill(withCommonTables(), call -> switch (call.name()) {
-            case "minitable_watermark" -> new Constant(watermark, call.type());
+            case WATERMARK -> new Constant(watermark, call.type());
             case "minitable_rate" -> new Constant(smallestFraction(), call.type());
             default -> call;
         });

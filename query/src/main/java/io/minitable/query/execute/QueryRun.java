@@ -217,7 +217,7 @@ final class QueryRun implements AutoCloseable {
         boolean mayLackColumns = query.origins().rates().keySet().stream()
                 .anyMatch(table -> !table.schema().unsampledCells().isEmpty());
         if (mayLackColumns) {
-            for (Read read : query.plan(0L).reads()) {
+            for (Read read : query.plan(services.expectedWatermark()).reads()) {
                 if (read instanceof Read.Partial partial) {
                     UnsampledColumns.requireUnread(partial, catalog);
                 }

@@ -20,4 +20,9 @@ record QueryServices(
         ClusterPreparer preparer,
         PlanRunner plans,
         VainLookups vainLookups,
-        QueryRun.Meters meters) {}
+        QueryRun.Meters meters) {
+    /** About what {@code minitable_watermark()} will be. It serves plans that are only looked at, and none that is run or kept. */
+    long expectedWatermark() {
+        return cluster.clock().lowerBoundMicros();
+    }
+}

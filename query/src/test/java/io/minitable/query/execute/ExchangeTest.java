@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
@@ -21,6 +22,7 @@ import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.types.SqlType;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -169,6 +171,20 @@ class ExchangeTest {
         var random = new SplittableRandom(seed);
         checkHistory(
                 random, Stream.generate(() -> distinctPanel(random)).limit(3).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(DISTINCT id * 7) FROM clicks",
+                "SELECT kind, avg(DISTINCT id * 7) FROM clicks GROUP BY 1",
+                "SELECT id * 7, bit_or(bytes) FROM clicks GROUP BY 1",
+                "SELECT id * 7, string_agg(DISTINCT host, ',') FROM clicks GROUP BY 1"
+            })
+    void anAggregateOfValuesThatIsLeftOnTopOfTheirCountsIsPlannedOnce(String sql) {
+        load(2_000, new SplittableRandom(1));
+
+        assertTimeoutPreemptively(Duration.ofMinutes(2), () -> new Gateway(100).check(sql));
     }
 
     /** With few values the gateway slides the windows, and with many the owners do. */

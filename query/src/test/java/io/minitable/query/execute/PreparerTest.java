@@ -1,11 +1,14 @@
 package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.planner.JoinedPlan;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.sql.tree.Interrupts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -180,6 +184,28 @@ class PreparerTest {
                         .reused()
                         .hasPlan())
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"site BETWEEN 3 AND minitable_watermark()", "site = minitable_watermark() / 2"})
+    void aRepeatedPanelReadsTheKeysThatItsOwnWatermarkPicks(String keys) {
+        String panel = "SELECT count(*) FROM events WHERE " + keys;
+
+        assertThat(thirdRefresh(panel, "100%").plan(8L))
+                .isEqualTo(tables.surveyed(panel, "100%", 2).plan(8L));
+    }
+
+    @Test
+    void planningStopsWhenItsStatementIsCancelled() {
+        String union =
+                String.join(" UNION ALL ", Collections.nCopies(100, "SELECT count(*) FROM docs WHERE bytes > 7"));
+        PreparedQuery query = tables.prepare(union, "50%");
+        var cancellation = new Cancellation();
+        MinitableException reason = SqlState.QUERY_CANCELED.error("too late");
+        cancellation.cancel(reason);
+
+        assertThatThrownBy(() -> Interrupts.checking(cancellation::check, () -> query.plan(1L)))
+                .isSameAs(reason);
     }
 
     @Test

@@ -11,6 +11,7 @@ final class Mapping {
     /** The same list if the mapper gives back each element. */
     @SuppressWarnings("ReferenceEquality")
     static <T> List<T> all(List<T> elements, UnaryOperator<T> mapper) {
+        Interrupts.step();
         List<T> changed = null;
         for (int i = 0; i < elements.size(); i++) {
             T element = elements.get(i);

@@ -25,6 +25,7 @@ public sealed interface Relation {
     }
 
     default List<Relation> inputs() {
+        Interrupts.step();
         List<Relation> inputs = new ArrayList<>();
         Relation _ = map(
                 input -> {
@@ -36,6 +37,7 @@ public sealed interface Relation {
     }
 
     default List<Scalar> scalars() {
+        Interrupts.step();
         List<Scalar> scalars = new ArrayList<>();
         Relation _ = map(input -> input, scalar -> {
             scalars.add(scalar);
