@@ -1,9 +1,12 @@
 package io.minitable.acceptance.dialect;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +79,30 @@ class CancellingSumsTest extends BesidePostgres {
     void aRoundedSumOfOver38DigitsIsOutOfRange() {
         assertThatThrownBy(() -> TestCluster.shared().query("SELECT round(sum(exp(id / 10.0)), 2) FROM cancelling"))
                 .hasFieldOrPropertyWithValue("SQLState", "22003");
+    }
+
+    @Test
+    void aRepeatedPanelForgetsAnOverflowAndAZeroWithTheirRows() throws SQLException {
+        String panel = "SELECT k::text, sum(x) FROM overflowing GROUP BY k";
+        try (Pair pair = connect();
+                Statement postgres = pair.expected().createStatement();
+                Statement settings = pair.actual().createStatement()) {
+            pair.run("CREATE TABLE overflowing (id integer PRIMARY KEY, k float8, x float8)");
+            TestCluster.shared().createSamples("overflowing", "100%");
+            for (String write : List.of(
+                    "INSERT INTO overflowing VALUES (1, 0, 1e308), (2, 0, 5)",
+                    "INSERT INTO overflowing VALUES (3, 0, 1e308)",
+                    "DELETE FROM overflowing WHERE id = 3",
+                    "UPDATE overflowing SET k = '-0'")) {
+                postgres.execute(write);
+                String committed = TestCluster.shared()
+                        .query(write + " RETURNING _commit_ts")
+                        .getFirst()
+                        .getFirst();
+                settings.execute("SET minitable.sample = '100%'; SET minitable.min_watermark = " + committed);
+                assertThat(pair.differences(panel)).as(write).isEmpty();
+            }
+        }
     }
 
     private static String expanded(String sql) {

@@ -8,6 +8,9 @@ public final class TwoSum {
     /** A row that is removed after a shift was rounded otherwise when it was added, and leaves that difference behind. */
     private static final double MAX_REMOVED_IF_SHIFTED = 8;
 
+    /** Less than half the last digit of the largest double. Removing no more than this undoes no overflow. */
+    private static final double MAX_REMOVED_IF_NOT_FINITE = 0x1p969;
+
     private TwoSum() {}
 
     /** What {@code a + b} loses by its rounding. */
@@ -30,6 +33,9 @@ public final class TwoSum {
 
     /** Whether a total is as good as one of only the rows that remain, given the magnitudes of those that were removed. */
     public static boolean isSure(double total, double removed, boolean isShifted) {
+        if (!Double.isFinite(total)) {
+            return removed <= MAX_REMOVED_IF_NOT_FINITE;
+        }
         return Double.isFinite(removed)
                 && !(removed > (isShifted ? MAX_REMOVED_IF_SHIFTED : MAX_REMOVED) * Math.abs(total));
     }

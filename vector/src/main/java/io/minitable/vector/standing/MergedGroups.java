@@ -59,6 +59,9 @@ public final class MergedGroups {
     private long version;
     private boolean hasNegativeZero;
 
+    /** Whether -0 came after the first answers, so that a row may show the key 0 though no value has it any more. */
+    private boolean mayHaveOtherZero;
+
     /**
      * The fragment's states of counted values, if it has any, are those of the summaries.
      *
@@ -147,6 +150,11 @@ public final class MergedGroups {
         }
         room.accept((long) groupCount * Long.BYTES * (3L * keys.size() + 4));
         List<Page> pages = SpareCores.forRows(groupCount).map(sent, this::identities);
+        hasNegativeZero |= pages.stream()
+                .flatMap(page -> page.columns().stream())
+                .anyMatch(key ->
+                        Encoding.of(key.type()) == Encoding.FLOAT && Longs.contains(key.values(), Long.MIN_VALUE));
+        mayHaveOtherZero |= hasNegativeZero && rowCount > 0;
         int[] rows = rowsByKey.numbersOf(pages);
         if (groupCount > 0 && rowsByKey.size() > rowCount) {
             addRows(pages, rows, room);
@@ -199,10 +207,7 @@ public final class MergedGroups {
             added += (rowCount + added - 1 - rows[i]) >>> 31;
         }
         for (int position = 0; position < keys.size(); position++) {
-            Column sent = page.columns().get(position).take(firsts, added);
-            keys.get(position).setAll(rowCount, sent);
-            hasNegativeZero |=
-                    Encoding.of(sent.type()) == Encoding.FLOAT && Longs.contains(sent.values(), Long.MIN_VALUE);
+            keys.get(position).setAll(rowCount, page.columns().get(position).take(firsts, added));
         }
         rowCount += added;
     }
@@ -224,11 +229,11 @@ public final class MergedGroups {
     /**
      * Merges the rows that have changed, once every shard's answer has been applied. The checkpoint may throw.
      *
-     * @return false if a signed sum of floats has lost too many digits, by cancelling. The groups are then of no more use
+     * @return false if a signed sum of floats has lost too many digits, by cancelling, or a key may be out of date. The groups are then of no more use
      */
     public boolean settle(Runnable checkpoint) {
         int[] all = Bitmaps.rows(changedRows.toLongArray());
-        if (!sources.settle(all, checkpoint)) {
+        if (mayHaveOtherZero || !sources.settle(all, checkpoint)) {
             return false;
         }
         if (all.length > 0) {
