@@ -119,7 +119,7 @@ class FoldersTest {
 
         assertThat(run(0, new ExportCommand(), out, "export_types", "--time-zone", "Asia/Tokyo"))
                 .contains("3 rows to 1 file");
-        run(0, new ImportCommand(), out, "export_copy");
+        run(0, new ImportCommand(), out, "export_copy", "--time-zone", "Europe/Paris");
 
         assertThat(cluster.query("SELECT * FROM export_copy ORDER BY id"))
                 .isEqualTo(cluster.query("SELECT * FROM export_types ORDER BY id"));

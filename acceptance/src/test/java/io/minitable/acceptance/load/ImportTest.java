@@ -478,6 +478,7 @@ class ImportTest {
             f.tsv   | url>page_title/a>"x/b>y"           | --quotes            | page_title | x/b>y
             f.tsv   | url>page_title/a>\\N/b>y           | --null \\N          | page_title | y
             f.tsv   | url>page_title/a>\\N               | --plain-backslashes | page_title | \\N
+            f.csv   | url,page_title/a,"A \\"B\\", \\\\\\"\\n"/b,C:\\\\new\\ | --backslash-escapes | page_title | A "B", \\"\\n/C:\\\\new\\
             f.csv   | Made,today/url,page_title/a,x      | --skip-lines 1      | page_title | x
             f.csv   | url/a/url                          | --skip-lines 1 --columns url | url | a/url
             f.csv   | url,page_title/a,"NA"/b,NA/c,x     | --null NA           | page_title | NA/x

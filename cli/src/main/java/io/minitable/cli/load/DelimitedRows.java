@@ -44,7 +44,7 @@ final class DelimitedRows implements RowSource {
         this.header = header;
         this.positions = positions;
         this.text = new TextFile(file, options, header.line());
-        this.parser = header.format().parse(text.reader());
+        this.parser = header.format().parse(text.delimited());
         this.records = parser.iterator();
         this.quotedNulls = new QuotedNulls(file, options, header);
         RowShape shape = new RowShape(header.names(), options, target);
@@ -100,7 +100,7 @@ final class DelimitedRows implements RowSource {
             throw RowSource.badFile(
                     place(),
                     "a quoted value is not closed, or text follows its closing quote",
-                    "Write a quote inside quotes as \"\". If the file does not quote values, pass --no-quotes.");
+                    "If the file writes a quote as \\\", as Spark does, pass --backslash-escapes. If it does not quote values, pass --no-quotes.");
         }
     }
 

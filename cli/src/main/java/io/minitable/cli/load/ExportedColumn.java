@@ -63,6 +63,16 @@ record ExportedColumn(String name, SqlType type) {
         return DuckDbSql.type(type);
     }
 
+    /** The engine holds an instant as a plain timestamp, which a file would mark as a local time. */
+    String written(String sql) {
+        return switch (type.kind()) {
+            case TIMESTAMPTZ -> "make_timestamptz(epoch_us(" + sql + "))";
+            case TIMESTAMPTZ_ARRAY ->
+                "list_transform(" + sql + ", lambda instant: make_timestamptz(epoch_us(instant)))";
+            default -> sql;
+        };
+    }
+
     @Nullable
     Object value(@Nullable String text) {
         return text == null ? null : TextValues.parse(type.kind(), text, ZoneOffset.UTC);

@@ -32,6 +32,11 @@ final class FileOptions {
     boolean plainBackslashes;
 
     @Option(
+            names = "--backslash-escapes",
+            description = "Inside quotes, \\\" is a quote and \\\\ a backslash, as Spark writes them.")
+    boolean backslashEscapes;
+
+    @Option(
             names = "--columns",
             split = ",",
             paramLabel = "NAME",

@@ -37,7 +37,7 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
         Header best = new Header(0, CSVFormat.DEFAULT, List.of(), List.of());
         try (var text = new TextFile(file, options, options.skipLines)) {
             List<String> lines =
-                    text.reader().lines().limit(MAX_TITLE_LINES + 1).toList();
+                    text.delimited().lines().limit(MAX_TITLE_LINES + 1).toList();
             for (int i = 0; i < lines.size() && !best.isConvincing(target); i++) {
                 long line = options.skipLines + i + 1L;
                 if (!TextFile.isText(lines.get(i))) {
@@ -81,7 +81,7 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
 
     private static boolean fitsFirstRows(Path file, FileOptions options, CSVFormat format) throws IOException {
         try (var text = new TextFile(file, options, options.skipLines)) {
-            return format.builder().setIgnoreEmptyLines(true).get().parse(text.reader()).stream()
+            return format.builder().setIgnoreEmptyLines(true).get().parse(text.delimited()).stream()
                     .limit(COMPARED_ROWS)
                     .map(CSVRecord::size)
                     .distinct()
@@ -96,7 +96,8 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
     private Header belowTitles(List<String> first, TextFile text, FileOptions options, Target target)
             throws IOException {
         List<List<String>> lines = new ArrayList<>();
-        for (String each : Stream.concat(first.stream(), text.reader().lines().limit(COMPARED_ROWS))
+        for (String each : Stream.concat(
+                        first.stream(), text.delimited().lines().limit(COMPARED_ROWS))
                 .toList()) {
             lines.add(values(each, format));
         }

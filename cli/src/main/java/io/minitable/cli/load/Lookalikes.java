@@ -28,7 +28,8 @@ final class Lookalikes {
     private final boolean isDump;
 
     Lookalikes(Path file, FileOptions options, CSVFormat format, RowShape shape, Supplier<String> place) {
-        this.isOfSpark = SPARK_PART.matcher(String.valueOf(file.getFileName())).lookingAt();
+        this.isOfSpark = !options.backslashEscapes
+                && SPARK_PART.matcher(String.valueOf(file.getFileName())).lookingAt();
         this.options = options;
         this.delimiter = format.getDelimiterString();
         this.columns = shape.names().size();
@@ -87,7 +88,7 @@ final class Lookalikes {
             throw RowSource.badFile(
                     place.get(),
                     "it has two backslashes in quotes, which is how Spark writes one",
-                    "Write the file with the option escape set to \", or as Parquet. If both are text, pass --plain-backslashes.");
+                    "If they mean one, pass --backslash-escapes. If both are text, pass --plain-backslashes.");
         }
         if (isDump && DUMPED_ESCAPE.matcher(value).find()) {
             throw RowSource.badFile(

@@ -77,7 +77,8 @@ final class ParquetParts implements AutoCloseable {
     private void writePart() {
         loadBatch();
         String named = IntStream.range(0, columns.size())
-                .mapToObj(i -> "p" + i + " AS " + Sql.identifier(columns.get(i).name()))
+                .mapToObj(i -> columns.get(i).written("p" + i) + " AS "
+                        + Sql.identifier(columns.get(i).name()))
                 .collect(joining(", "));
         Path file = engine.directory().resolve("part-%05d.parquet".formatted(parts++));
         session.execute("COPY (SELECT " + named + " FROM part) TO " + Sql.text(file.toString())

@@ -45,7 +45,7 @@ final class QuotedNulls implements Closeable {
                 .builder()
                 .setNullString(word)
                 .get()
-                .parse(new TextFile(file, options, header.line()).reader());
+                .parse(new TextFile(file, options, header.line()).delimited());
     }
 
     /** Moves on to the file's next record. */

@@ -29,6 +29,7 @@ final class TextFile implements Closeable {
     private final long sizeBytes;
     private final Charset encoding;
     private final BufferedReader reader;
+    private final BufferedReader delimited;
 
     TextFile(Path file, FileOptions options, long skipLines) throws IOException {
         sizeBytes = Files.size(file);
@@ -44,6 +45,7 @@ final class TextFile implements Closeable {
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(NOT_TEXT);
         reader = new BufferedReader(new InputStreamReader(marked, decoder), 1 << 16);
+        delimited = options.backslashEscapes ? new BufferedReader(new BackslashEscapes(reader)) : reader;
         long skipped = 0;
         while (skipped < skipLines && reader.readLine() != null) {
             skipped++;
@@ -81,6 +83,11 @@ final class TextFile implements Closeable {
 
     BufferedReader reader() {
         return reader;
+    }
+
+    /** The text as standard CSV, for use in place of the {@link #reader}. */
+    BufferedReader delimited() {
+        return delimited;
     }
 
     double progress() {
