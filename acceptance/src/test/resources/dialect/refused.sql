@@ -53,3 +53,4 @@ select to_timestamp('2024 060 1', 'YYYY DDD DD')
 select to_timestamp('2024 30 3', 'YYYY MS US')
 select e from jsonb_array_elements('[3]') with ordinality e
 select array_agg(distinct x::char(3)) from unnest(array['a', 'b']) x
+select make_time(23, 59, 59.9999996)

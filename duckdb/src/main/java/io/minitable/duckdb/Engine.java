@@ -96,8 +96,8 @@ public final class Engine implements AutoCloseable {
         options.setProperty("autoinstall_known_extensions", "false");
         options.setProperty("autoload_known_extensions", "false");
         options.setProperty("allow_community_extensions", "false");
-        // It fails with an internal error on an aggregate of a correlated aggregate that has an unused count.
-        options.setProperty("disabled_optimizers", "partial_aggregate_pushdown");
+        // By default an internal error fails every query from then on, to protect stored data. Sessions share none.
+        options.setProperty("disable_database_invalidation", "true");
         options.setProperty("integer_division", "true");
         options.setProperty("ieee_floating_point_ops", "false");
         options.setProperty("default_null_order", "nulls_last_on_asc_first_on_desc");
@@ -120,6 +120,7 @@ public final class Engine implements AutoCloseable {
 
     private void lockDown(List<Path> files) {
         try (EngineSession session = session()) {
+            Optimizers.restrict(session);
             session.execute("SET GLOBAL TimeZone = 'UTC'");
             session.execute("SET GLOBAL Calendar = 'gregorian'");
             session.execute("SET allowed_directories = [" + Sql.text(directory.toString()) + "]");

@@ -191,7 +191,10 @@ final class EngineErrors {
         }
         LOG.error("The engine failed: {}", line);
         return new MinitableException(
-                SqlState.INTERNAL_ERROR, "the query failed unexpectedly", "The server's log has the cause.", failure);
+                SqlState.INTERNAL_ERROR,
+                "the query engine met an internal error",
+                "The server's log has the cause.",
+                failure);
     }
 
     /** The type that a value is cast to comes last. */

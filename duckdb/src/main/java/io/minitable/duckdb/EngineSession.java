@@ -1,7 +1,6 @@
 package io.minitable.duckdb;
 
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.protocol.RowBatch;
 import io.minitable.scheduling.QuerySession;
 import io.minitable.types.batch.RowBatches;
@@ -65,34 +64,7 @@ public final class EngineSession implements QuerySession {
      * Starts a query. Its rows are computed as they are read, so reading them can fail too.
      */
     public ResultCursor query(String sql) {
-        return query(sql, List.of(), () -> open(sql));
-    }
-
-    private ResultCursor query(String sql, List<@Nullable Object> parameters, Call<ResultCursor> opener) {
-        return call(() -> {
-            try {
-                return opener.run();
-            } catch (SQLException e) {
-                throw String.valueOf(e.getMessage()).matches("([A-Za-z ]+ Error: )?Invalid result set")
-                        ? recoverFailure(sql, parameters)
-                        : e;
-            }
-        });
-    }
-
-    /**
-     * The driver drops the message of a streamed query that fails before its first rows. Its other interface keeps that
-     * message, but is of no use otherwise, because it takes any later failure for the end of the rows.
-     */
-    private SQLException recoverFailure(String sql, List<@Nullable Object> parameters) {
-        interrupter.throwIfStopped();
-        try (var statement = connection.prepare(sql)) {
-            bind(statement, parameters);
-            statement.query().close();
-        } catch (SQLException cause) {
-            return cause;
-        }
-        throw SqlState.OUT_OF_MEMORY.error("a query failed for a passing reason, most likely memory", "Try again.");
+        return call(() -> open(sql));
     }
 
     private ResultCursor open(String sql) throws SQLException {
@@ -119,7 +91,7 @@ public final class EngineSession implements QuerySession {
 
     /** As {@link #query}, but the plan is kept. So a session must be given the same SQL each time. */
     ResultCursor queryPrepared(String sql, List<@Nullable Object> parameters) {
-        return query(sql, parameters, () -> {
+        return call(() -> {
             bind(prepared(sql), parameters);
             ResultSet results = prepared(sql).executeQuery();
             return new ResultCursor(this, results, results::close);

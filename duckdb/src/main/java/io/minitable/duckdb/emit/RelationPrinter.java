@@ -3,8 +3,10 @@ package io.minitable.duckdb.emit;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.sql.function.ArrayFunctions;
+import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.Literals;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -99,8 +101,7 @@ final class RelationPrinter {
             case Join join ->
                 Select.from("(" + select(join.left()) + ") " + join.kind() + " JOIN (" + select(join.right()) + ") ON "
                         + scalars.print(join.condition()));
-            case SetOperation set ->
-                named("(" + combined(set.left(), set.operator().name(), set.all(), set.right()) + ")", set.columns());
+            case SetOperation set -> setOperation(set);
             case Recursion recursion ->
                 named(
                         "(WITH RECURSIVE " + recursion.name() + " AS ("
@@ -121,6 +122,14 @@ final class RelationPrinter {
                 columns.isEmpty() ? "" : columns.stream().map(DuckDbSql::name).collect(joining(", ", "(", ")"));
         return Select.from(
                 source + " AS t" + (columns.isEmpty() ? "" : columns.getFirst().id()) + names);
+    }
+
+    /** A filter above it could tell apart the rows that it matches, so an {@code OFFSET} keeps DuckDB from moving that below. */
+    private Select setOperation(SetOperation set) {
+        boolean holdsFilters = set.operator() != SetOperator.UNION
+                && set.columns().stream().map(Variable::type).anyMatch(CompareKeys::hasUnlikeEquals);
+        String sql = combined(set.left(), set.operator().name(), set.all(), set.right());
+        return named("(" + sql + (holdsFilters ? " OFFSET 0)" : ")"), set.columns());
     }
 
     private String combined(Relation left, String operator, boolean all, Relation right) {

@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.duckdb.Engine;
-import io.minitable.duckdb.EngineSession;
 import io.minitable.duckdb.RowScans;
 import io.minitable.duckdb.VectorScans;
 import io.minitable.protocol.Empty;
@@ -29,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +46,6 @@ public final class WorkerMain {
     private final Engine engine;
     private final RowScans scans;
     private final Supplier<VectorScans> vectors;
-    private final List<Engine> engines = new CopyOnWriteArrayList<>();
     private final long maxPageBytes;
     private final MemoryCap cap;
     private final ThreadPoolExecutor threads;
@@ -93,7 +90,7 @@ public final class WorkerMain {
         }
     }
 
-    private Engine open(Path folder, long memoryBytes, int queryThreads, List<String> setups) {
+    private static Engine open(Path folder, long memoryBytes, int queryThreads, List<String> setups) {
         Engine opened = Engine.open(folder, memoryBytes, queryThreads);
         try {
             for (String setup : setups) {
@@ -106,7 +103,6 @@ public final class WorkerMain {
         } catch (ReflectiveOperationException failure) {
             halt(failure);
         }
-        engines.add(opened);
         return opened;
     }
 
@@ -157,21 +153,9 @@ public final class WorkerMain {
             return FromWorker.newBuilder().setPage(page);
         } catch (RuntimeException thrown) {
             MinitableException error = MinitableException.from(thrown);
-            if (error.is(SqlState.INTERNAL_ERROR)) {
-                engines.forEach(WorkerMain::requireWorking);
-            }
             var failure = Failure.newBuilder().setSqlState(error.state().code()).setMessage(error.getMessage());
             Optional.ofNullable(error.hint()).ifPresent(failure::setHint);
             return FromWorker.newBuilder().setFailure(failure);
-        }
-    }
-
-    /** After some internal errors DuckDB refuses every statement. */
-    private static void requireWorking(Engine engine) {
-        try (EngineSession session = engine.session()) {
-            session.queryAll("SELECT 1");
-        } catch (MinitableException failure) {
-            halt(failure);
         }
     }
 

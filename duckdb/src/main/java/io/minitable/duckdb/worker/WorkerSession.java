@@ -269,8 +269,8 @@ public final class WorkerSession implements QuerySession {
         return worker.failedToStart()
                 ? SqlState.IO_ERROR.error("a server could not start its query engine", "See that server's log.")
                 : SqlState.OUT_OF_MEMORY.error(
-                        "the process that ran this query ended, most likely for lack of memory",
-                        "Filter more rows out, or build shorter values.");
+                        "the process that ran this query ended: it crashed, was killed or ran out of memory",
+                        "If that happens again, filter more rows out, or build shorter values.");
     }
 
     private void throwIfCancelled() {

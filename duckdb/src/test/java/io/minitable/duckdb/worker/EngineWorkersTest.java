@@ -97,6 +97,24 @@ class EngineWorkersTest {
                                 .isEqualTo(state));
     }
 
+    @Test
+    void anInternalErrorFailsOnlyItsOwnQuery() {
+        // DuckDB 2.0.1 mixes up the columns of a join above an outer join that has a subquery.
+        String faulty = """
+                SELECT a.n, c.n FROM (VALUES (1), (2)) a(n) LEFT JOIN (VALUES (1), (2)) b(n) ON 1 IN (SELECT 1)
+                JOIN (VALUES (1), (2)) c(n) ON a.n <> c.n""";
+        try (WorkerSession neighbour = workers.session()) {
+            var rows = neighbour.queryValues("SELECT i FROM range(3000000) AS t(i)");
+            List<ProcessHandle> before = processes();
+
+            assertFails("XX000", () -> value(faulty));
+
+            assertThat(Iterators.size(rows)).isEqualTo(3_000_000);
+            assertThat(value("SELECT 1")).isEqualTo(1);
+            assertThat(processes()).isEqualTo(before);
+        }
+    }
+
     private static void awaitEnd(ProcessHandle process) {
         assertThat(process.onExit()).succeedsWithin(Duration.ofMinutes(2));
     }

@@ -124,11 +124,7 @@ public final class Casts {
             case BPCHAR -> "rtrim({0}, ' ')";
             case BYTEA -> "('\\x' || lower(hex({0})))";
             case FLOAT4, FLOAT8 -> FloatText.template(from);
-            case NUMERIC ->
-                from.isFixedNumeric()
-                        ? "CAST(CAST({0} AS DECIMAL(" + Math.min(from.precision() + 1, SqlType.MAX_DIGITS) + ","
-                                + from.scale() + ")) AS VARCHAR)"
-                        : throwUnknownDigits();
+            case NUMERIC -> from.isFixedNumeric() ? numericText(from) : throwUnknownDigits();
             case DATE, TIMESTAMP ->
                 "CASE WHEN {0} >= DATE '0001-01-01' THEN CAST({0} AS VARCHAR) ELSE replace(CAST({0} AS VARCHAR), ' (BC)', '') || ' BC' END";
             case INTERVAL -> intervalText();
@@ -136,6 +132,13 @@ public final class Casts {
             case TIMESTAMPTZ -> throw unsupported(from, SqlType.TEXT);
             default -> from.kind().isArray() ? arrayText(from) : "CAST({0} AS VARCHAR)";
         };
+    }
+
+    /** DuckDB writes no zero before the point if the type has no digit there. */
+    private static String numericText(SqlType type) {
+        SqlType wider = SqlType.numeric(type.wholeDigits() + 1, type.scale());
+        String text = "CAST(" + Literals.cast("{0}", wider) + " AS VARCHAR)";
+        return wider.wholeDigits() == 0 ? "replace(" + text + ", '.', '0.')" : text;
     }
 
     private static String throwUnknownDigits() {

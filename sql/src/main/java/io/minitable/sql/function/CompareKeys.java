@@ -20,6 +20,12 @@ public final class CompareKeys {
         return kind == PgType.BPCHAR || kind == PgType.JSONB;
     }
 
+    /** Whether DuckDB has values of this type that are equal and yet differ: 0 and -0, or a month and 30 days. */
+    public static boolean hasUnlikeEquals(SqlType type) {
+        PgType kind = type.kind().isArray() ? type.kind().element() : type.kind();
+        return kind == PgType.FLOAT4 || kind == PgType.FLOAT8 || kind == PgType.INTERVAL;
+    }
+
     /** The key of a value whose type {@linkplain #areNeeded needs one}. */
     public static Scalar of(Scalar value) {
         return switch (value.type().kind()) {

@@ -52,6 +52,7 @@ public final class Literals {
             case String text -> text(text);
             case Boolean truth -> truth.toString();
             case Integer number when number >= 0 && type.is(PgType.INT4) -> number.toString();
+            case Number number when number.equals(-0.0) || number.equals(-0.0f) -> negativeZero(type);
             case BigDecimal number ->
                 cast(text(type.isFixedNumeric() ? number.toPlainString() : number.toString()), type);
             case byte[] bytes -> "unhex('" + HexFormat.of().formatHex(bytes) + "')";
@@ -72,6 +73,11 @@ public final class Literals {
                         type);
             case Object other -> cast(text(other.toString()), type);
         };
+    }
+
+    /** DuckDB takes two expressions for one if their constants are equal, as 0 and -0 are. What may fail is no constant to it. */
+    private static String negativeZero(SqlType type) {
+        return "(CASE WHEN false THEN error('') ELSE " + cast("'-0'", type) + " END)";
     }
 
     private static String timestamp(Instant instant) {

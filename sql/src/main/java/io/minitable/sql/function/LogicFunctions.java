@@ -21,7 +21,7 @@ final class LogicFunctions {
 
     static void register(Registry registry) {
         registry.defineLenient("and,or(bool...) bool", LogicFunctions::junction);
-        registry.define("not(bool) bool", "(NOT {0})");
+        registry.define("not(bool) bool", LogicFunctions::negation);
         registry.defineLenient("is null,is unknown(any) bool", call -> call.fill("({0} IS NULL)"));
         registry.defineLenient("is true,is false(bool) bool", call -> call.fill("({0} " + call.name() + ")"));
         registry.defineLenient("=,<>,<,<=,>,>=,is distinct from(any, any) bool", LogicFunctions::comparison);
@@ -57,6 +57,13 @@ final class LogicFunctions {
                         },
                         fields.get(index)))
                 .collect(joining(", ", "CAST(row(", ") AS VARCHAR)"));
+    }
+
+    /** DuckDB joins by a hash table only on the plain spelling of {@code IS NOT DISTINCT FROM}. */
+    private static String negation(Invocation call) {
+        return call.argument(0) instanceof Scalar.Call test && test.name().equals("is distinct from")
+                ? comparison(new Invocation("is not distinct from", test.arguments(), test.type(), call.printer()))
+                : call.fill("(NOT {0})");
     }
 
     private static String junction(Invocation call) {
@@ -140,6 +147,11 @@ final class LogicFunctions {
             // DuckDB would merge two bounds into a BETWEEN, which it cannot compute for lists.
             return Template.fill(
                     "invoke(lambda one, other: one " + call.name() + " other, {0}, {1})", comparable(call));
+        } else if (call.name().equals("=")
+                && CompareKeys.hasUnlikeEquals(call.argument(0).type())
+                && call.arguments().stream().noneMatch(Constant.class::isInstance)) {
+            // Above a join of two columns, DuckDB would read one in place of the other.
+            return Template.fill("(" + Template.opaque("{0}") + " = {1})", comparable(call));
         } else if (!call.argument(0).type().isFloatingNumeric()) {
             return Template.fill(plain, comparable(call));
         }

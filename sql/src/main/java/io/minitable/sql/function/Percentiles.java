@@ -74,10 +74,10 @@ public final class Percentiles {
                 .toList();
     }
 
-    /** Asks for each fraction and for one just above it, and takes the second where DuckDB's row is one short. */
+    /** Asks for a fraction just below each and one just above it, so that the row does not depend on how DuckDB rounds. */
     private static Scalar corrected(Aggregate aggregate, List<Double> fractions) {
         String asked = fractions.stream()
-                .flatMap(fraction -> Stream.of(fraction, Math.min(fraction + NUDGE, 1)))
+                .flatMap(fraction -> Stream.of(Math.max(fraction - NUDGE, 0), Math.min(fraction + NUDGE, 1)))
                 .map(Percentiles::literal)
                 .collect(joining(", ", "[", "]"));
         Scalar candidates = overValues(
@@ -85,9 +85,8 @@ public final class Percentiles {
                 "percentile_disc(" + asked + ") WITHIN GROUP (ORDER BY %s"
                         + (aggregate.order().getFirst().descending() ? " DESC" : "") + ")%s");
         String picks = IntStream.range(0, fractions.size())
-                .mapToObj(
-                        index -> "list_extract(found, %2$d + CAST(ceil(%1$s * n) > n - floor(n - %1$s * n) AS BIGINT))"
-                                .formatted(literal(fractions.get(index)), 2 * index + 1))
+                .mapToObj(index -> "list_extract(found, %2$d + CAST(%1$s * n > round(%1$s * n) AS BIGINT))"
+                        .formatted(literal(fractions.get(index)), 2 * index + 1))
                 .collect(joining(", "));
         boolean several = aggregate.arguments().getFirst().type().kind().isArray();
         // DuckDB fails on some aggregates in the body of a lambda, so both are passed in.
@@ -116,12 +115,9 @@ public final class Percentiles {
                 aggregate.type());
     }
 
-    /**
-     * PostgreSQL takes row {@code ceil(f × n)}, and DuckDB row {@code n - floor(n - f × n)}. The subtraction can round
-     * away a tiny excess over a whole number, but it is exact from a half upward.
-     */
+    /** Both take row {@code ceil(f × n)}, but DuckDB ignores a tiny excess over a whole number. */
     private static boolean ranksAlike(double fraction) {
-        return fraction >= 0.5 || fraction * EXACT_PARTS % 1 == 0;
+        return fraction * EXACT_PARTS % 1 == 0;
     }
 
     /** NaN stands for a fraction that is NULL or not a constant. */

@@ -44,7 +44,7 @@ public final class Template {
     }
 
     /**
-     * Hides a value's statistics. When they show that a filter on one column is true or NULL, DuckDB 2.0.0 tests only that
+     * Hides a value's statistics. When they show that a filter on one column is true or NULL, DuckDB may test only that
      * the column is not NULL, which is wrong for a CASE that makes or removes NULLs.
      */
     static String opaque(String sql) {

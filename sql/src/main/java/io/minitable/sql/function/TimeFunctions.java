@@ -222,7 +222,11 @@ final class TimeFunctions {
                 "make_timestamp(CAST(({0} - " + POSTGRES_EPOCH_MICROS / Micros.PER_SECOND + ") * 1e6 AS BIGINT) + "
                         + POSTGRES_EPOCH_MICROS + ")");
         registry.define("make_date(int4, int4, int4) date", "make_date(" + calendarYear() + ", {1}, {2})");
-        registry.define("make_time(int4, int4, float8) time", "make_time({0}, {1}, " + wholeMicros("{2}") + ")");
+        registry.define(
+                "make_time(int4, int4, float8) time",
+                "invoke(lambda made: CASE WHEN made >= TIME '24:00' THEN "
+                        + Template.error("0A000", "24:00 as a time of day is not supported")
+                        + " ELSE made END, make_time({0}, {1}, " + wholeMicros("{2}") + "))");
         registry.define(
                 "make_timestamp(int4, int4, int4, int4, int4, float8) timestamp",
                 "make_timestamp(" + calendarYear() + ", {1}, {2}, {3}, {4}, " + wholeMicros("{5}") + ")");

@@ -21,7 +21,8 @@ public final class LowerForDuckDb {
         // A guard makes a subquery correlated, so the totals are split last.
         Relation guarded = Trees.rewrite(exact, operator -> GuardSubqueries.rewrite(operator, variables));
         Relation split = Trees.rewrite(guarded, SplitGrandTotals::rewrite);
-        return Trees.rewrite(split, new CountUnknowns(variables)::rewrite);
+        Relation decided = Trees.rewrite(split, new CountUnknowns(variables)::rewrite);
+        return Trees.rewrite(decided, operator -> KeepEmptyTotals.rewrite(ExposeJoinKeys.rewrite(operator), variables));
     }
 
     /** Whether PostgreSQL gives these rows in an order, which {@link #of} keeps only if it sees where that comes from. */

@@ -18,7 +18,8 @@ import java.util.List;
 
 /**
  * Gives the empty grouping set of a correlated aggregation a query of its own. For an outer row that matches nothing,
- * DuckDB makes up one row of NULLs and zero counts, whatever the sets and whatever {@code grouping} should say.
+ * DuckDB makes up one row of NULLs and zero counts, whatever the sets and whatever {@code grouping} should say. It also
+ * gives several empty sets no distinct values.
  *
  * <pre>
  * SELECT a, grouping(a), count(*) FROM u WHERE k = t.k GROUP BY ROLLUP (a)
@@ -30,14 +31,12 @@ final class SplitGrandTotals {
     private SplitGrandTotals() {}
 
     static Relation rewrite(Relation operator) {
-        if (!(operator instanceof Aggregation aggregation)
-                || aggregation.groupingSets().stream().noneMatch(List::isEmpty)
-                || Trees.outerVariables(aggregation).isEmpty()) {
+        if (!(operator instanceof Aggregation aggregation) || !isAtRisk(aggregation)) {
             return operator;
         }
         if (isVolatile(aggregation)) {
             throw Errors.unsupported(
-                    "random() under ROLLUP, CUBE or GROUPING SETS in a correlated subquery",
+                    "random() under ROLLUP, CUBE or GROUPING SETS in a correlated subquery, or with several grand totals,",
                     "Join the tables, and group by the outer table's key too.");
         }
         List<List<Variable>> others = aggregation.groupingSets().stream()
@@ -52,6 +51,13 @@ final class SplitGrandTotals {
                         new Aggregation(aggregation.input(), aggregation.keys(), others, aggregation.aggregates()),
                         totals,
                         aggregation.columns());
+    }
+
+    private static boolean isAtRisk(Aggregation aggregation) {
+        long emptySets =
+                aggregation.groupingSets().stream().filter(List::isEmpty).count();
+        return emptySets > 1
+                || (emptySets == 1 && !Trees.outerVariables(aggregation).isEmpty());
     }
 
     private static Relation totals(Aggregation aggregation, int copies) {

@@ -133,6 +133,10 @@ public final class JavaValues {
             // ISO 8601 puts a plus before a year of five digits, as in +12000-01-01, and DuckDB refuses that.
             return element.toString().replace("+", "");
         }
-        return element instanceof byte[] bytes ? escapeBytes(bytes) : element.toString();
+        return switch (element) {
+            case byte[] bytes -> escapeBytes(bytes);
+            case BigDecimal number -> number.toPlainString();
+            default -> element.toString();
+        };
     }
 }
