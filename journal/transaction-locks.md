@@ -31,6 +31,7 @@ makes other writers wait, and that each statement of one takes a round through t
 | Deadlocks | Gateways list their waits, and the youngest of a cycle gives way. | "The younger dies" fails every second block on a hot row. A timeout fails a block that merely waits for a slow one. |
 | A commit starts again, since its hold came late. That drops its locks. | It locks again and compares versions. If it has read behind its locks, the tablets must have seen no other commit. | Failing at once would give `40001` without a rival whenever CPU is short. Versions alone miss a rival's idle lock. Handing a dropped part to the next attempt would change the states of parts, and the setting aside of doubted ones. |
 | Table locks | A part on each tablet, with the fence's check for safety. | A lock in the catalog reaches single writes only through a fence, which drops open transactions instead of waiting for them. |
+| An idle transaction keeps DDL waiting. | After 20 s the DDL goes on, and that transaction fails. | Waiting for ever, as PostgreSQL does, fails every write that queues behind the DDL after 30 s. Failing the DDL, which was built first, lets any idle writer keep an admin from dropping a table. |
 | A query that cannot see its query string's writes, such as one of a sample | `0A000`, as in a block. | Committing early leaves half a transaction when a later statement fails. |
 | Blocks under `minitable.atomic = off` | They are atomic too. | Single writes would wait for the block's own locks. The path was 300 lines. |
 

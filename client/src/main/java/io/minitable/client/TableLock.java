@@ -58,8 +58,8 @@ public final class TableLock {
     }
 
     /**
-     * Completes once the other writers have ended, or without the lock if a tablet is silent or the cluster's version has none. It fails
-     * with 53000 if they do not end, and with 42P01 if the table is gone.
+     * Completes once the other writers have ended. It completes without the lock if they do not end in time, a tablet is silent, or the
+     * cluster's version has none. It fails with 42P01 if the table is gone.
      */
     public CompletableFuture<Void> take() {
         coordinator.loop().execute(() -> {
@@ -115,9 +115,7 @@ public final class TableLock {
             if (!busy.isEmpty()) {
                 KeyRange next = Messages.range(busy.getFirst().getKeys());
                 if (!backoff.retry(() -> ask(own, next, done, backoff), LONGEST_PAUSE)) {
-                    taken.completeExceptionally(SqlState.OVERLOADED.error(
-                            "table \"" + table.name() + "\" stayed in use by another transaction",
-                            "Nothing was done. Try again."));
+                    goWithout();
                 }
             } else if (Messages.range(states.getFirst().getKeys()).equals(KeyRange.ALL)
                     || (passes > 0 && done > passes)) {
@@ -135,8 +133,15 @@ public final class TableLock {
     }
 
     private void end(Throwable failure) {
+        if (MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)) {
+            taken.completeExceptionally(failure);
+        }
+        goWithout();
+    }
+
+    private void goWithout() {
         giveUp();
-        Futures.settle(taken, null, MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE) ? failure : null);
+        Futures.complete(taken);
     }
 
     /** Asks the tablets whether it has been held ever since it was taken. If so, it gives a time that no write has passed. */

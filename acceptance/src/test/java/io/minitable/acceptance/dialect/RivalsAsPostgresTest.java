@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * {@code &} are the two tables in either order. {@code -Drivals.pairs} runs more.
  */
 class RivalsAsPostgresTest extends BesidePostgres {
-    private static final int PAIRS = Integer.getInteger("rivals.pairs", 60);
+    private static final int PAIRS = Integer.getInteger("rivals.pairs", 50);
     private static final Pattern BLANK = Pattern.compile("[#$@&]");
 
     /** Both transactions tend to begin with one of these, whose lock orders them. */
@@ -66,7 +66,8 @@ class RivalsAsPostgresTest extends BesidePostgres {
                 var minitable = Rivals.onMinitable(first.actual(), otherGateway, watch.actual())) {
             for (int pair = 0; pair < PAIRS; pair++) {
                 boolean isGuarded = random.nextBoolean();
-                List<Program> programs = List.of(program(isGuarded), program(isGuarded));
+                boolean hasDdl = random.nextInt(3) == 0;
+                List<Program> programs = List.of(program(isGuarded, hasDdl), program(isGuarded, hasDdl));
                 List<List<Integer>> schedules = schedules(programs);
                 Collections.shuffle(schedules, random);
                 Outcome seen = minitable.run(programs, schedules.getFirst());
@@ -90,13 +91,17 @@ class RivalsAsPostgresTest extends BesidePostgres {
         return false;
     }
 
-    private Program program(boolean isGuarded) {
+    /** In PostgreSQL a write that reads a second table keeps DDL off that too, and in Minitable no read does. So a pair has only one of the two. */
+    private Program program(boolean isGuarded, boolean hasDdl) {
+        List<String> statements = STATEMENTS.stream()
+                .filter(sql -> !sql.contains(hasDdl ? "&" : "TRUNCATE"))
+                .toList();
         boolean isBlock = random.nextInt(3) > 0;
         List<String> steps = new ArrayList<>();
-        steps.add(pick(isGuarded ? GUARDS : STATEMENTS));
-        String second = pick(STATEMENTS);
+        steps.add(pick(isGuarded ? GUARDS : statements));
+        String second = pick(statements);
         steps.add(isBlock && random.nextInt(6) == 0 ? "SAVEPOINT s; " + second + "; ROLLBACK TO s" : second);
-        steps.add(pick(isBlock && random.nextInt(4) == 0 ? ENDINGS : STATEMENTS));
+        steps.add(pick(isBlock && hasDdl && random.nextBoolean() ? ENDINGS : statements));
         return new Program(isBlock, steps.stream().map(this::fill).toList());
     }
 

@@ -2,6 +2,7 @@ package io.minitable.acceptance.gateway;
 
 import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.minitable.acceptance.TestCluster;
 import java.sql.Connection;
@@ -9,8 +10,11 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +26,7 @@ import org.junit.jupiter.api.TestInfo;
 class BlocksTest {
     private static final String UPSERT = "INSERT INTO %s VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
 
-    /** A patch that needs nothing of its row, until that is read. */
+    /** A patch that needs nothing of its row. */
     private static final String UPSERT_OF_M =
             "INSERT INTO %s (id, m) VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET m = excluded.m";
 
@@ -166,49 +170,129 @@ class BlocksTest {
                 .isEqualTo("1");
     }
 
-    /** PostgreSQL would have made the rival wait, so its write could not have been lost. */
     @Test
-    void aRowThatIsSetOrDeletedByItsKeyIsACondition() throws Exception {
+    void aRowThatIsSetOrDeletedByItsKeyIsLocked() throws Exception {
         load("INSERT INTO %1$s SELECT 6000, n FROM %1$s WHERE id = 1");
         load("DELETE FROM %s WHERE id = 1");
-        other.run(named("UPDATE %s SET n = n + 1 WHERE id = 1"));
-        loader.refuses("40001", "COMMIT");
-
+        assertThat(afterCommit("UPDATE %s SET n = n + 1 WHERE id = 1")).isEqualTo("0");
         load("UPDATE %s SET n = 0 WHERE id = 2");
-        other.run(named("UPDATE %s SET n = n + 1 WHERE id = 2"));
-        loader.refuses("40001", "COMMIT");
-
-        assertThat(rows()).isEqualTo("1|11 2|21");
+        assertThat(afterCommit("UPDATE %s SET n = n + 1 WHERE id = 2")).isEqualTo("1");
+        assertThat(rows()).isEqualTo("2|1 6000|10");
     }
 
-    /** PostgreSQL would have locked the row at the update, and so kept what was read of it true. */
     @Test
-    void whatABlockHasReadOfARowThatItHasWrittenIsACondition() throws Exception {
+    void whatABlockHasReadOfARowThatItHasWrittenStaysTrue() throws Exception {
         other.run(named("ALTER TABLE %s ADD m integer DEFAULT 0"));
         load(UPSERT_OF_M);
-        other.run(named("UPDATE %s SET n = 11 WHERE id = 1"));
-        assertThat(own("SELECT n, m FROM %s WHERE id = 1")).isEqualTo("11|1");
-        other.run(named("UPDATE %s SET n = 12 WHERE id = 1"));
-
-        loader.refuses("40001", "COMMIT");
-
-        assertThat(rows()).isEqualTo("1|12|0 2|20|0");
+        CompletableFuture<String> rival = other.waits(named("UPDATE %s SET n = 11 WHERE id = 1"));
+        assertThat(own("SELECT n, m FROM %s WHERE id = 1")).isEqualTo("10|1");
+        assertThat(own("SELECT sum(n) FROM %s WHERE m = 1")).isEqualTo("10");
+        load("COMMIT");
+        assertThat(rival.get()).isEqualTo("1");
+        assertThat(rows()).isEqualTo("1|11|1 2|20|0");
     }
 
     @Test
-    void aRowThatAScanHasChangedOrShownThroughAPatchIsACondition() throws Exception {
+    void onlyTheRowsThatAStatementChangesAreLocked() throws Exception {
         load("INSERT INTO %s VALUES (3, 30)");
         assertThat(load("UPDATE %s SET n = n + 1 WHERE n > 10")).isEqualTo(2);
-        other.run(named("UPDATE %s SET n = 0 WHERE id = 2"));
-        loader.refuses("40001", "COMMIT");
+        assertThat(load("DELETE FROM %s WHERE id = 7")).isZero();
+        assertThat(load("UPDATE %s SET n = 0 WHERE id = 1 AND n > 10")).isZero();
+        assertThat(load("INSERT INTO %s VALUES (1, 0) ON CONFLICT DO NOTHING")).isZero();
+        other.run(named("UPDATE %1$s SET n = 5 WHERE id = 1; INSERT INTO %1$s VALUES (7, 70)"));
+        assertThat(afterCommit("UPDATE %s SET n = n * 2 WHERE id = 2")).isEqualTo("1");
+        assertThat(rows()).isEqualTo("1|5 2|42 3|31 7|70");
+    }
 
-        other.run(named("ALTER TABLE %s ADD m integer DEFAULT 0"));
-        load(UPSERT_OF_M);
-        assertThat(own("SELECT sum(n) FROM %s WHERE m = 1")).isEqualTo("10");
-        other.run(named("UPDATE %s SET n = 12 WHERE id = 1"));
-        loader.refuses("40001", "COMMIT");
+    @Test
+    void aKeyIsLockedEvenIfNothingComesToBeWrittenThere() throws Exception {
+        load("INSERT INTO %s VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = 0 WHERE false");
+        CompletableFuture<String> rival = other.waits(named("UPDATE %s SET n = n + 1 WHERE id = 1"));
+        load("UPDATE %s SET n = " + own("SELECT n + 1 FROM %s WHERE id = 1") + " WHERE id = 1; COMMIT");
+        assertThat(rival.get()).isEqualTo("1");
+        load("INSERT INTO %s VALUES (9, 0)");
+        load("DELETE FROM %s WHERE id = 9");
+        assertThat(afterCommit("INSERT INTO %s VALUES (9, 90)")).isEqualTo("1");
+        assertThat(rows()).isEqualTo("1|12 2|20 9|90");
+    }
 
-        assertThat(rows()).isEqualTo("1|12|0 2|0|0");
+    @Test
+    void aStatementFindsARowWhoseKeyHasMovedAndTakesNoNewRowForAnOld() throws Exception {
+        load("UPDATE %s SET id = 6000 WHERE id = 1");
+        assertThat(afterCommit("UPDATE %s SET n = n + 1")).isEqualTo("2");
+        assertThat(rows()).isEqualTo("2|21 6000|11");
+        load("DELETE FROM %1$s; INSERT INTO %1$s VALUES (2, 0), (3, 0)");
+        assertThat(afterCommit("DELETE FROM %s")).isEqualTo("2");
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    void anUpsertThatHasWaitedReturnsItsRowsInTheOrderOfItsInput() throws Exception {
+        other.run(named("BEGIN; UPDATE %s SET n = 0 WHERE id = 1"));
+        try (var threads = Executors.newSingleThreadExecutor()) {
+            Future<String> returned = threads.submit(
+                    () -> own(
+                            "INSERT INTO %1$s VALUES (1, 1), (2, 1) ON CONFLICT (id) DO UPDATE SET n = %1$s.n + 1 RETURNING id, n"));
+            assertThrows(TimeoutException.class, () -> returned.get(300, TimeUnit.MILLISECONDS));
+            other.run("COMMIT");
+            assertThat(returned.get()).isEqualTo("1|1 2|21");
+        }
+    }
+
+    /** The two are on different gateways. */
+    @Test
+    void ofTwoBlocksThatWaitForEachOtherOneFailsAndTheOtherGoesOn() throws Exception {
+        load("UPDATE %s SET n = n + 1 WHERE id = 1");
+        other.run(named("BEGIN; UPDATE %s SET n = n + 100 WHERE id = 2"));
+        CompletableFuture<String> first = loader.waits(named("UPDATE %s SET n = n + 1 WHERE id = 2"));
+        CompletableFuture<String> second = other.start(named("UPDATE %s SET n = n + 100 WHERE id = 1"));
+        assertThat(List.of(first.get(), second.get())).containsExactlyInAnyOrder("1", "40P01");
+        load("COMMIT");
+        other.run("COMMIT");
+        assertThat(rows()).isEqualTo(first.get().equals("1") ? "1|11 2|21" : "1|110 2|120");
+    }
+
+    @Test
+    void anErrorOrALostConnectionEndsTheLocksAndReadersNeverWait() throws Exception {
+        TestCluster.shared().createSamples(table, "100%");
+        load("UPDATE %1$s SET n = 0; TRUNCATE %1$s");
+        other.run(named("SET statement_timeout = '15s'"));
+        assertThat(rows()).isEqualTo("1|10 2|20");
+        assertThat(other.rows(named("SELECT sum(n) FROM %s TABLESAMPLE BERNOULLI (100)")))
+                .isEqualTo("30");
+        CompletableFuture<String> rival = other.waits(named("INSERT INTO %s VALUES (3, 30)"));
+        loader.refuses("22012", "SELECT 1 / 0");
+        assertThat(rival.get()).isEqualTo("1");
+        loader.connection().rollback();
+        load("DELETE FROM %s WHERE id = 3");
+        rival = other.waits(named("UPDATE %s SET n = 31 WHERE id = 3"));
+        loader.close();
+        assertThat(rival.get()).isEqualTo("1");
+    }
+
+    @Test
+    void aBlockThatRebuildsATableKeepsWhatOthersWrite() throws Exception {
+        load("ALTER TABLE %1$s RENAME TO %1$s_old; CREATE TABLE %1$s (id integer PRIMARY KEY, n integer)");
+        load("INSERT INTO %1$s SELECT * FROM %1$s_old; DROP TABLE %1$s_old");
+        assertThat(afterCommit("INSERT INTO %s VALUES (3, 30)")).isEqualTo("1");
+        assertThat(rows()).isEqualTo("1|10 2|20 3|30");
+    }
+
+    @Test
+    void aBlockWhoseTableIsEmptiedAfterAllIsToldAtItsNextStatement() throws Exception {
+        load("INSERT INTO %s VALUES (3, 30)");
+        other.run(named("TRUNCATE %s"));
+        loader.refuses("40001", named("SELECT * FROM %s"));
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    void savepointsThatAreNeverReleasedDoNotEndTheBlock() throws Exception {
+        for (int duplicate = 0; duplicate < 1_100; duplicate++) {
+            load("SAVEPOINT attempt; ROLLBACK TO attempt");
+        }
+        load("INSERT INTO %s VALUES (3, 30); COMMIT");
+        assertThat(rows()).isEqualTo("1|10 2|20 3|30");
     }
 
     @Test
@@ -275,27 +359,20 @@ class BlocksTest {
     }
 
     @Test
-    void aCommitThatWasOvertakenWritesNothing() throws Exception {
+    void rivalsComeAfterTheBlockThatTheyHaveWaitedFor() throws Exception {
         load("UPDATE %s SET n = n + 1 WHERE id = 1");
-        other.run(named("UPDATE %s SET n = n + 5 WHERE id = 1"));
-        loader.refuses("40001", "COMMIT");
-
+        assertThat(afterCommit("UPDATE %s SET n = n * 5 WHERE id = 1")).isEqualTo("1");
         load("INSERT INTO %s VALUES (3, 30), (6000, 0)");
-        other.run(named("INSERT INTO %s VALUES (3, 31)"));
-        loader.refuses("23505", "COMMIT");
-        load("INSERT INTO %s VALUES (5, 50), (6000, 0) ON CONFLICT DO NOTHING");
-        other.run(named("INSERT INTO %s VALUES (5, 51)"));
-        loader.refuses("40001", "COMMIT");
-        assertThat(rows()).isEqualTo("1|15 2|20 3|31 5|51");
+        assertThat(afterCommit("INSERT INTO %s VALUES (3, 31)")).isEqualTo("23505");
+        load("INSERT INTO %s VALUES (5, 50), (6000, 1) ON CONFLICT DO NOTHING");
+        assertThat(afterCommit("INSERT INTO %s VALUES (5, 51)")).isEqualTo("23505");
+        assertThat(rows()).isEqualTo("1|55 2|20 3|30 5|50 6000|0");
 
         load("INSERT INTO %s VALUES (4, 40)");
-        other.run(named("TRUNCATE %s"));
-        loader.refuses("40001", "COMMIT");
-
+        assertThat(afterCommit("TRUNCATE %s")).isEqualTo("0");
+        assertThat(rows()).isEmpty();
         load("DROP TABLE %s");
-        other.run(named("DROP TABLE %1$s; CREATE TABLE %1$s (id integer PRIMARY KEY); INSERT INTO %1$s VALUES (9)"));
-        loader.refuses("40001", "COMMIT");
-        assertThat(rows()).isEqualTo("9");
+        assertThat(afterCommit("DROP TABLE %s")).isEqualTo("42P01");
     }
 
     @Test
@@ -371,17 +448,13 @@ class BlocksTest {
         }
     }
 
-    /** These are also the blocks that can be committed before an upgrade is finished. */
     @Test
-    void withoutAtomicCommitsABlockOfOneTableIsCheckedAndSentRowByRow() throws Exception {
+    void aBlockIsAtomicEvenIfTheSessionsStatementsAreNot() throws Exception {
         loader.run("SET minitable.atomic = off; COMMIT");
         load("INSERT INTO %s VALUES (3, 30), (6000, 0)");
-        other.run(named("INSERT INTO %s VALUES (6000, 1)"));
-        loader.refuses("23505", "COMMIT");
-        load("INSERT INTO %1$s VALUES (0, 0), (3, 30); UPDATE %1$s SET n = n + 1 WHERE id IN (3, 6000)");
-        loader.connection().commit();
-        assertThat(rows()).isEqualTo("0|0 1|10 2|20 3|31 6000|2");
-
+        assertThat(afterCommit("INSERT INTO %s VALUES (6000, 1)")).isEqualTo("23505");
+        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) FROM %s WHERE id > 2")))
+                .isEqualTo("1");
         load("TRUNCATE %1$s; INSERT INTO %1$s VALUES (1, 1), (2, 2), (7000, 3); DELETE FROM %1$s WHERE id = 2");
         loader.connection().commit();
         assertThat(rows()).isEqualTo("1|1 7000|3");
@@ -411,6 +484,13 @@ class BlocksTest {
             assertThat(second.value("SHOW minitable.atomic")).isEqualTo("off");
             assertThat(first.value("SHOW minitable.atomic")).isEqualTo("on");
         }
+    }
+
+    /** Runs a statement of the other session that must wait for the block, commits that, and gives the statement's count or SQLSTATE. */
+    private String afterCommit(String sql) throws Exception {
+        CompletableFuture<String> rival = other.waits(named(sql));
+        loader.connection().commit();
+        return rival.get();
     }
 
     private String named(String sql) {

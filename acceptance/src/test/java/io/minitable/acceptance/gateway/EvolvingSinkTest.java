@@ -7,12 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,31 +74,21 @@ class EvolvingSinkTest {
     }
 
     @Test
-    void ofTwoThatCommitTogetherOneIsToldToTryAgain() throws Exception {
+    void ofTwoThatAddAColumnTheSecondWaitsForTheFirst() throws Exception {
         try (Sql first = loader();
-                Sql second = Sql.connect(1);
-                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int round = 0; round < 5; round++) {
-                List<Callable<String>> commits = new ArrayList<>();
-                for (Sql sql : List.of(first, second)) {
-                    sql.run("BEGIN; ALTER TABLE evolving ADD note_%d_%d text".formatted(round, commits.size()));
-                    commits.add(() -> outcomeOfCommit(sql));
-                }
+                Sql second = Sql.connect(1)) {
+            first.run("BEGIN; ALTER TABLE evolving ADD note text");
+            CompletableFuture<String> same = second.waits("BEGIN; ALTER TABLE evolving ADD note text");
+            first.run("COMMIT");
+            assertThat(same.get()).isEqualTo("42701");
+            second.run("ROLLBACK");
 
-                assertThat(threads.invokeAll(commits))
-                        .extracting(Future::resultNow)
-                        .contains("40001")
-                        .isSubsetOf("40001", "done");
-            }
-        }
-    }
-
-    private static String outcomeOfCommit(Sql sql) {
-        try {
-            sql.run("COMMIT");
-            return "done";
-        } catch (SQLException failure) {
-            return failure.getSQLState();
+            first.run("BEGIN; ALTER TABLE evolving ADD one text");
+            CompletableFuture<String> another = second.waits("BEGIN; ALTER TABLE evolving ADD two text; COMMIT");
+            first.run("COMMIT");
+            assertThat(another.get()).isEqualTo("0");
+            assertThat(first.rows("SELECT count(note), count(one), count(two) FROM evolving"))
+                    .isEqualTo("0|0|0");
         }
     }
 
@@ -111,6 +96,7 @@ class EvolvingSinkTest {
     void itsCommitFailsIfTheTableHasChangedMeanwhile() throws SQLException {
         try (Sql sql = loader()) {
             sql.run("BEGIN; ALTER TABLE evolving ADD note text");
+            // It waits for the block's lock, and in the end goes ahead.
             TestCluster.shared().execute("ALTER TABLE evolving ADD other integer");
 
             sql.refuses("40001", "COMMIT");

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,21 +61,22 @@ class FailedCommitsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '/', textBlock = """
-            23505 / INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = 1 WHERE id = 3
-            23505 / INSERT INTO t@ VALUES (3, 0); DELETE FROM t@ WHERE id = 3
-            23505 / INSERT INTO t@ SELECT 3, n FROM t@ WHERE id = 2; DELETE FROM t@ WHERE id = 2
-            40001 / UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = 0 WHERE id = 1
-            40001 / DELETE FROM t@; INSERT INTO t@ VALUES (1, 0), (2, 0)
-            23505 / INSERT INTO u@ SELECT * FROM t@; TRUNCATE t@
-            23505 / INSERT INTO u@ VALUES (1, 0); CREATE TABLE v@ AS SELECT * FROM t@; DROP TABLE t@
+            23505 / INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = 1 WHERE id = 3 / 1|10 2|20 3|1
+            1     / INSERT INTO t@ VALUES (3, 0); DELETE FROM t@ WHERE id = 3 / 1|99 2|20 3|99
+            23505 / INSERT INTO t@ SELECT 3, n FROM t@ WHERE id = 2; DELETE FROM t@ WHERE id = 2 / 1|10 3|20
+            1     / UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = 0 WHERE id = 1 / 1|99 2|20 3|99
+            1     / DELETE FROM t@; INSERT INTO t@ VALUES (1, 0), (2, 0) / 1|99 2|0 3|99
+            23505 / INSERT INTO u@ SELECT * FROM t@; TRUNCATE t@ / ''
+            42P01 / INSERT INTO u@ VALUES (1, 0); ALTER TABLE t@ RENAME TO v@; CREATE TABLE w@ AS SELECT 1 / 1|10 2|20
             """)
-    void aBlockThatHasLostARaceWritesNothing(String error, String block) throws Exception {
+    void aRivalComesAfterTheBlockOrWritesNothing(String outcome, String block, String rows) throws Exception {
         begin(loader, block);
-        beside("INSERT INTO t@ VALUES (3, 99); UPDATE t@ SET n = 99 WHERE id = 1; INSERT INTO u@ VALUES (1, 99)");
+        CompletableFuture<String> rival = other.waits(named(
+                "INSERT INTO t@ VALUES (3, 99); UPDATE t@ SET n = 99 WHERE id = 1; INSERT INTO u@ VALUES (1, 99)"));
 
-        assertThat(commit()).isEqualTo(error + " Z");
-        assertThat(rows("t@")).isEqualTo("1|99 2|20 3|99");
-        assertThat(rows("u@")).isEqualTo("1|99");
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(rival.get()).isEqualTo(outcome);
+        assertThat(rows(outcome.equals("42P01") ? "v@" : "t@")).isEqualTo(rows);
     }
 
     @ParameterizedTest
@@ -189,15 +191,12 @@ class FailedCommitsTest {
     }
 
     @Test
-    void ofTwoReloadsThatCommitTogetherOneStays() throws Exception {
-        try (Wire second = new Wire(TestCluster.shared(), 1)) {
-            begin(loader, RELOAD);
-            begin(second, "TRUNCATE t@; INSERT INTO t@ VALUES (3, 30)");
-            second.send(query("COMMIT"));
+    void ofTwoReloadsTheSecondWaitsAndStays() throws Exception {
+        begin(loader, RELOAD);
+        CompletableFuture<String> second =
+                other.waits(named("BEGIN; TRUNCATE t@; INSERT INTO t@ VALUES (3, 30); COMMIT"));
 
-            assertThat(commit() + ", " + second.readThrough('Z') + ", " + rows("t@"))
-                    .isIn("C Z, 40001 Z, 1|11 2|21", "40001 Z, C Z, 3|30");
-        }
+        assertThat(commit() + ", " + second.get() + ", " + rows("t@")).isEqualTo("C Z, 0, 3|30");
     }
 
     @ParameterizedTest

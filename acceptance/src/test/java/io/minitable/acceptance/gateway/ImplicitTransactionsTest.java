@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +71,9 @@ class ImplicitTransactionsTest {
             23505 # DELETE FROM t@ WHERE n = 10; INSERT INTO t@ VALUES (2, 0)
             23505 # TRUNCATE t@; INSERT INTO t@ VALUES (1, 0); INSERT INTO t@ VALUES (1, 1)
             42P01 # INSERT INTO t@ VALUES (3, 0); SELECT * FROM missing@
+            0A000 # INSERT INTO t@ VALUES (3, 0); SELECT _commit_ts FROM t@ WHERE id = 3
+            22012 # UPDATE t@ SET n = n + 1 RETURNING n; SELECT sum(n) FROM t@; SELECT 1 / 0
+            22012 # UPDATE t@ SET id = 5 WHERE id = 1; TRUNCATE t@; SELECT 1 / 0
             """)
     void anErrorLeavesNothing(String error, String statements) throws Exception {
         assertThat(writer.send(query(named(statements))).readThrough('Z')).endsWith(error + " Z");
@@ -99,7 +103,7 @@ class ImplicitTransactionsTest {
                 .isEqualTo("4");
     }
 
-    /** The pipeline's statements have all run when the rival writes. Their counts and rows must be as if it had come first. */
+    /** The rival's block is open when the pipeline's statements come. Their counts and rows must be as if it had come first. */
     @ParameterizedTest
     @CsvSource(delimiter = '#', textBlock = """
             UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = n - 1 WHERE id = 2 # UPDATE t@ SET n = n * 2 # 1 1 # 1|21 2|39
@@ -121,9 +125,11 @@ class ImplicitTransactionsTest {
             """)
     void aRowThatARivalHasChangedIsComputedAgain(String statements, String rival, String counts, String rows)
             throws Exception {
-        runWithoutSync(statements);
-        beside(rival);
-
+        beside("BEGIN; " + rival);
+        for (String statement : Splitter.on(';').split(named(statements))) {
+            writer.send(parse(statement), BIND, EXECUTE);
+        }
+        beside("SELECT pg_sleep(0.3); COMMIT");
         assertThat(writer.send(SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
 
         assertThat(writer.tags().stream().filter(tag -> !tag.startsWith("SELECT")))
@@ -132,20 +138,19 @@ class ImplicitTransactionsTest {
         assertThat(rows()).isEqualTo(rows);
     }
 
-    /** The rival comes between the statements. The last ones go to the tablets as a group, or in the ordinary way. */
+    /** The rival comes between the statements, and waits. The last ones go to the tablets as a group, or in the ordinary way. */
     @ParameterizedTest
     @CsvSource(delimiter = '#', textBlock = """
             ALTER TABLE t@ ADD m int DEFAULT 7 # 1|9|7 2|21|7 3|0|7 4|4|7 5|5|7
             ALTER TABLE t@ RENAME n TO m # 1|9 2|21 3|0 4|4 5|5
             ALTER TABLE t@ ALTER n SET DEFAULT 1 # 1|9 2|21 3|0 4|4 5|5
             ALTER TABLE t@ SET (unsampled = 'n') # 1|9 2|21 3|0 4|4 5|5
-            TRUNCATE t@ # 3|0 4|4 5|5
-            TRUNCATE t@; INSERT INTO t@ VALUES (1, 100), (2, 200); ALTER TABLE t@ ADD m int # 1|99|null 2|201|null 3|0|null 4|4|null 5|5|null
+            TRUNCATE t@ # ''
+            TRUNCATE t@; INSERT INTO t@ VALUES (1, 100), (2, 200); ALTER TABLE t@ ADD m int # 1|100|null 2|200|null
             """)
     void aRivalsChangeToTheTableDoesNotSplitIt(String rival, String rows) throws Exception {
         runWithoutSync("UPDATE t@ SET n = n - 1 WHERE id = 1; INSERT INTO t@ VALUES (3, 0)");
-        beside(rival);
-
+        CompletableFuture<String> waiting = other.waits(named(rival));
         for (String statement : List.of(
                 "INSERT INTO t@ VALUES (4, 4)",
                 "INSERT INTO t@ VALUES (5, 5)",
@@ -154,9 +159,10 @@ class ImplicitTransactionsTest {
         }
         assertThat(writer.send(SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
 
+        assertThat(waiting.get()).isEqualTo("0");
         assertThat(rows()).isEqualTo(rows);
-        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) FROM t@")))
-                .isEqualTo("1");
+        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) <= 1 FROM t@")))
+                .isEqualTo("t");
     }
 
     /** The rival comes before the COPY, or while it waits for its rows. */
@@ -164,58 +170,73 @@ class ImplicitTransactionsTest {
     @CsvSource(delimiter = '#', textBlock = """
             true # ALTER TABLE t@ ADD m int DEFAULT 7 # 1|10|5|7 2|20|5|7 3|0|5|7 4|4|5|7
             true # ALTER TABLE t@ ALTER d SET DEFAULT 6 # 1|10|5 2|20|5 3|0|5 4|4|5
-            true # TRUNCATE t@ # 3|0|5 4|4|5
+            true # TRUNCATE t@ # ''
             false # ALTER TABLE t@ DROP d # 1|10 2|20 3|0 4|4
             """)
     void norDoesItSplitOneAtACopy(boolean isBefore, String rival, String rows) throws Exception {
         beside("ALTER TABLE t@ ADD d int DEFAULT 5");
         runWithoutSync("INSERT INTO t@ (id, n) VALUES (3, 0)");
-        if (isBefore) {
-            beside(rival);
-        }
+        CompletableFuture<String> waiting = isBefore ? other.waits(named(rival)) : null;
         writer.send(parse(named("COPY t@ (id, n) FROM STDIN")), BIND, EXECUTE).readThrough('G');
-        if (!isBefore) {
-            beside(rival);
-        }
+        waiting = isBefore ? waiting : other.waits(named(rival));
         assertThat(writer.send("d4\t4\n", "c", SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
 
+        assertThat(waiting.get()).isEqualTo("0");
         assertThat(rows()).isEqualTo(rows);
-        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) FROM t@ WHERE id > 2")))
-                .isEqualTo("1");
+        assertThat(other.rows(named("SELECT count(DISTINCT _commit_ts) <= 1 FROM t@ WHERE id > 2")))
+                .isEqualTo("t");
     }
 
     @Test
-    void aLaterStatementMeetsTheRivalsRowAndReturnsWhatIsCommitted() throws Exception {
-        runWithoutSync("UPDATE t@ SET n = 0 WHERE id = 1");
-        beside("DELETE FROM t@ WHERE id = 1");
-
-        assertThat(lastValueOf(
-                        named("INSERT INTO t@ VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET n = t@.n + 1 RETURNING n")))
-                .isEqualTo("7");
-
-        assertThat(writer.tags()).containsExactly("UPDATE 0", "SELECT 1", "INSERT 0 1");
-        assertThat(rows()).isEqualTo("1|7 2|20");
+    void aReloadKeepsItsRowsBesideAnAlteration() throws Exception {
+        writer.send(query(named("TRUNCATE t@; COPY t@ FROM STDIN"))).readThrough('G');
+        CompletableFuture<String> rival = other.waits(named("ALTER TABLE t@ ALTER n SET DEFAULT 1"));
+        assertThat(writer.send("d4\t4\n", "c").readThrough('Z')).isEqualTo("C Z");
+        assertThat(rival.get()).isEqualTo("0");
+        assertThat(rows()).isEqualTo("4|4");
     }
 
     @Test
-    void theCommitsErrorComesAtTheSync() throws Exception {
+    void rowsDoNotFollowTheirTablesNameIntoAnother() throws Exception {
+        runWithoutSync("INSERT INTO t@ VALUES (3, 30); DELETE FROM t@ WHERE id = 1");
+        CompletableFuture<String> rival = other.waits(
+                named(
+                        "DROP TABLE t@; CREATE TABLE t@ (id integer PRIMARY KEY, n integer, m integer NOT NULL); INSERT INTO t@ VALUES (1, 1, 1)"));
+        assertThat(writer.send(SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
+        assertThat(rival.get()).isEqualTo("0");
+        assertThat(rows()).isEqualTo("1|1|1");
+    }
+
+    @Test
+    void aLaterStatementReliesOnTheLockOfAnEarlierOne() throws Exception {
+        String relink =
+                "UPDATE t@ SET n = %1$d WHERE id = 1; DELETE FROM t@ WHERE id > 2; INSERT INTO t@ VALUES (%1$d, 0)";
+        runWithoutSync(relink.formatted(3));
+        CompletableFuture<String> rival = other.waits(named(relink.formatted(4)));
+        assertThat(writer.send(SYNC).readThrough('Z')).doesNotContainPattern("\\w{5}");
+        assertThat(rival.get()).isEqualTo("1");
+        assertThat(rows()).isEqualTo("1|4 2|20 4|0");
+    }
+
+    @Test
+    void aKeyThatItHasInsertedIsItsOwn() throws Exception {
         runWithoutSync("INSERT INTO t@ VALUES (0, 0); INSERT INTO t@ VALUES (3, 0)");
-        beside("INSERT INTO t@ VALUES (3, 30)");
-
-        assertThat(writer.send(SYNC).readThrough('Z')).isEqualTo("1 2 C 1 2 C 1 2 D C 23505 Z");
-        assertThat(rows()).isEqualTo(OLD_ROWS + " 3|30");
+        CompletableFuture<String> rival = other.waits(named("INSERT INTO t@ VALUES (3, 30)"));
+        assertThat(writer.send(SYNC).readThrough('Z')).isEqualTo("1 2 C 1 2 C 1 2 D C Z");
+        assertThat(rival.get()).isEqualTo("23505");
+        assertThat(rows()).isEqualTo("0|0 " + OLD_ROWS + " 3|0");
     }
 
     @Test
-    void aFlushCommitsOnlyIfACountCouldStillChange() throws Exception {
+    void aFlushCommitsNothing() throws Exception {
         writer.send(parse(named("INSERT INTO t@ VALUES (3, 0)")), BIND, EXECUTE, FLUSH)
                 .readThrough('C');
         assertThat(rows()).isEqualTo(OLD_ROWS);
 
         writer.send(parse(named("DELETE FROM t@ WHERE id = 1")), BIND, EXECUTE, FLUSH)
                 .readThrough('C');
-        assertThat(rows()).isEqualTo("2|20 3|0");
-        assertThat(writer.send(query("SELECT 1 / 0")).readThrough('Z')).endsWith("40003 Z");
+        assertThat(writer.send(query("SELECT 1 / 0")).readThrough('Z')).endsWith("22012 Z");
+        assertThat(rows()).isEqualTo(OLD_ROWS);
     }
 
     @ParameterizedTest
@@ -223,7 +244,6 @@ class ImplicitTransactionsTest {
             strings = {
                 "ALTER TABLE t@ ADD m integer; ALTER TABLE t@ DROP m",
                 "UPDATE t@ SET n = n WHERE id = 3 RETURNING _commit_ts",
-                "SELECT _commit_ts FROM t@ WHERE id = 3",
                 "SET minitable.atomic = off; UPDATE t@ SET n = n WHERE id = 3"
             })
     void whatATransactionCannotHoldCommitsTheWritesBeforeIt(String statement) throws Exception {
@@ -288,7 +308,52 @@ class ImplicitTransactionsTest {
         assertThat(other.rows(named("SELECT sum(n) FROM t@"))).isEqualTo(Integer.toString(20_030 + increments));
     }
 
-    /** Returns once the gateway has run them all, which no answer can show, since asking for one may commit. */
+    /** Some row that it finds is always about to change, so only the table's lock lets it end. */
+    @Test
+    void anUpdateOfAllRowsEndsBesideWritersThatInsertAndThenUpdate() throws Exception {
+        var isDone = new AtomicBoolean();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> writers = IntStream.range(1, 9)
+                    .mapToObj(number -> threads.submit(() -> {
+                        try (Sql sql = Sql.connect(number % 2)) {
+                            int count = 0;
+                            for (; !isDone.get(); count++) {
+                                sql.run(named("INSERT INTO t@ VALUES (" + (10 * count + 10 + number) + ", 0)"));
+                                sql.run(named("UPDATE t@ SET n = n + 1 WHERE id = " + (10 * count + 10 + number)));
+                            }
+                            return count;
+                        }
+                    }))
+                    .toList();
+            long increments = 0;
+            try {
+                for (int update = 0; update < 5; update++) {
+                    increments += other.run(named("UPDATE t@ SET n = n + 1"));
+                }
+            } finally {
+                isDone.set(true);
+            }
+            for (Future<Integer> ended : writers) {
+                increments += ended.get();
+            }
+            assertThat(other.rows(named("SELECT sum(n) FROM t@"))).isEqualTo(Long.toString(30 + increments));
+        }
+    }
+
+    @Test
+    void aLoneDeleteOfManyRowsHasOneTimestamp() throws Exception {
+        beside("INSERT INTO t@ SELECT i, 0 FROM generate_series(-10000, 10000) i ON CONFLICT DO NOTHING");
+        beside("BEGIN; UPDATE t@ SET n = 1 WHERE id = 9000");
+        try (Sql deleter = Sql.connect(1)) {
+            CompletableFuture<String> deleted = deleter.waits(named("DELETE FROM t@ WHERE n = 0"));
+            beside("SELECT pg_sleep(1)");
+            assertThat(other.rows(named("SELECT count(*) FROM t@"))).isEqualTo("20001");
+            beside("COMMIT");
+            assertThat(deleted.get()).isEqualTo("19998");
+        }
+    }
+
+    /** Returns once the gateway has run them all, and leaves their answers unread. */
     private void runWithoutSync(String statements) throws IOException {
         String marker = named("SELECT 'ran@'");
         for (String statement : Splitter.on(';').split(named(statements) + ";" + marker)) {

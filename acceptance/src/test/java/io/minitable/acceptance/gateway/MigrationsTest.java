@@ -7,6 +7,7 @@ import io.minitable.acceptance.TestCluster;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -145,8 +146,10 @@ class MigrationsTest {
     @Test
     void aMovedRowLosesNoRivalsChange() throws Exception {
         sql.run("BEGIN; UPDATE keyed SET id = 7 WHERE id = 1");
-        rival.run("UPDATE keyed SET name = '' WHERE id = 1");
-        sql.refuses("40001", "COMMIT");
+        CompletableFuture<String> emptied = rival.waits("UPDATE keyed SET name = '' WHERE id IN (1, 7)");
+        sql.run("COMMIT");
+        assertThat(emptied.get()).isEqualTo("1");
+        sql.run("UPDATE keyed SET id = 1 WHERE id = 7");
 
         var appender = new FutureTask<>(() -> {
             long appended = 0;
@@ -166,7 +169,7 @@ class MigrationsTest {
     }
 
     @Test
-    void aBlocksAlterationsTakeEffectWithItsRowsOrNotAtAll() throws SQLException {
+    void aBlocksAlterationsTakeEffectWithItsRowsOrNotAtAll() throws Exception {
         String migration = """
                 BEGIN;
                 INSERT INTO loose VALUES (4, 'd');
@@ -181,8 +184,11 @@ class MigrationsTest {
         sql.run(migration);
         sql.run("ROLLBACK");
         sql.run(migration);
-        rival.run("ALTER TABLE keyed ADD COLUMN rivals int DEFAULT 0");
+        rival.run("CREATE VIEW made AS SELECT 1");
+        CompletableFuture<String> altered = rival.waits("ALTER TABLE keyed ADD COLUMN rivals int DEFAULT 0");
         sql.refuses("40001", "COMMIT");
+        assertThat(altered.get()).isEqualTo("0");
+        rival.run("DROP VIEW made");
         assertThat(rival.rows("SELECT count(name), to_regclass('made') FROM loose"))
                 .isEqualTo("3|null");
 

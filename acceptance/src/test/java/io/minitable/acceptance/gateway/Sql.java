@@ -11,6 +11,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -57,6 +60,26 @@ record Sql(Connection connection) implements AutoCloseable {
 
     long copy(String sql, String data) throws SQLException, IOException {
         return connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(data));
+    }
+
+    /** Starts a statement that must wait for another session's lock, and checks that it does. The result is its count or its SQLSTATE. */
+    CompletableFuture<String> waits(String sql) {
+        CompletableFuture<String> ended = start(sql);
+        assertThrows(TimeoutException.class, () -> ended.get(300, TimeUnit.MILLISECONDS), sql);
+        return ended;
+    }
+
+    /** The same without the check. */
+    CompletableFuture<String> start(String sql) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return Long.toString(run(sql));
+                    } catch (SQLException failure) {
+                        return failure.getSQLState();
+                    }
+                },
+                Thread::startVirtualThread);
     }
 
     void refuses(String sqlState, String sql) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the messages of the simple and the extended query protocols. */
@@ -36,9 +37,6 @@ final class Conversation {
 
     /** The unnamed portal may wait for memory before it runs, and arrays take many times the bytes that they came in. */
     private static final int MAX_KEPT_UNNAMED_VALUE_BYTES = 256 << 10;
-
-    /** Each run but the last has given way to an older transaction, or met a fault. */
-    private static final int MAX_RUNS_OF_A_STRING = 100;
 
     private final Services services;
     private final SessionState session;
@@ -51,6 +49,7 @@ final class Conversation {
     private final WriteSeries series;
     private final HandOvers handOvers;
     private final BoundPortal bound;
+    private final PipelineReruns reruns;
 
     Conversation(
             Services services,
@@ -71,6 +70,7 @@ final class Conversation {
         this.plans = plans;
         this.series = series;
         this.bound = new BoundPortal(portals, dispatcher);
+        this.reruns = new PipelineReruns(session.transaction(), dispatcher, series, services.memory());
 
         this.handOvers = new HandOvers(
                 session.settings(), message -> output.warning(new SqlState("01000"), message), this::takeOver);
@@ -89,8 +89,7 @@ final class Conversation {
             throw refusal;
         }
         if (frame.type() == Frame.PARSE || frame.type() == Frame.BIND) {
-            var pipeline = new Pipeline(frame, session.connection(), memory, this, prepared, portals);
-            if (pipeline.isBatch() && pipeline.runIn(series) > 0) {
+            if (runBatch(frame)) {
                 return;
             }
         }
@@ -108,9 +107,29 @@ final class Conversation {
         }
     }
 
+    /** Whether it has run some statements of a driver's batch, from this frame on. */
+    private boolean runBatch(Frame frame) {
+        Supplier<Pipeline> ahead = () -> new Pipeline(frame, session.connection(), memory, this, prepared, portals);
+        return ahead.get().isBatch() && reruns.next(() -> ahead.get().runIn(series)) > 0;
+    }
+
+    /** Ends the answer to a statement. */
+    void complete(Portal portal, String tag) {
+        reruns.note(portal, tag);
+        output.commandComplete(tag);
+    }
+
     /** For a Sync outside a block. */
     void commit() {
-        dispatcher.commitHeld();
+        boolean _ = reruns.next(() -> {
+            dispatcher.commitHeld();
+            return true;
+        });
+    }
+
+    /** For the end of a query string, a pipeline or the session. */
+    void forgetStatements() {
+        reruns.clear();
     }
 
     /** For a Sync that leaves a block open, and its portals with it. */
@@ -119,6 +138,7 @@ final class Conversation {
     }
 
     private void runAll(String sql) {
+        reruns.ruleOut();
         prepared.remove("");
         List<Statement> statements = handOvers.carryOut(sql, Parser.parse(sql));
         dispatcher.begin(StatementText.shown(sql, statements));
@@ -137,7 +157,7 @@ final class Conversation {
                 return;
             } catch (LocksLostException lost) {
                 if (!mayRunAgain
-                        || run == MAX_RUNS_OF_A_STRING
+                        || run == PipelineReruns.MAX_RUNS
                         || transaction.hasWritten()
                         || !output.takeBack(start)) {
                     throw lost;
@@ -230,6 +250,10 @@ final class Conversation {
     private void bind(Message.Bind bind) {
         Prepared statement = prepared.get(bind.statement());
         Portal portal = portalOf(bind, statement);
+        if (statement.columns() != null) {
+            // It may start ahead of the writes that follow.
+            reruns.ruleOut();
+        }
         long treeBytes = bind.portal().isEmpty() ? 0 : PreparedStatements.BYTES_PER_CHARACTER * statement.textLength();
         long parameterBytes = portal.parameterBytes();
         if (bind.portal().isEmpty() && parameterBytes > MAX_KEPT_UNNAMED_VALUE_BYTES) {
@@ -310,7 +334,13 @@ final class Conversation {
         if (!isLast) {
             session.transaction().expectMoreStatements();
         }
-        execute(portal, maxRows, false);
+        if (!(portal.statement() instanceof Statement.Write) || portal.columns() != null || statement == null) {
+            reruns.ruleOut();
+        }
+        boolean _ = reruns.next(() -> {
+            execute(portal, maxRows, false);
+            return true;
+        });
     }
 
     private void execute(Portal portal, int maxRows, boolean describeFirst) {
@@ -342,7 +372,7 @@ final class Conversation {
                 @Nullable Object[] row = portal.next();
                 if (row == null) {
                     rows.finish();
-                    output.commandComplete(portal.tag(sent));
+                    complete(portal, portal.tag(sent));
                     return;
                 }
                 rows.add(row);

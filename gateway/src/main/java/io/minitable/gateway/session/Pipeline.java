@@ -108,16 +108,17 @@ final class Pipeline {
             return null;
         }
         var frames = new Frames(parsed, described, framesRead);
+        Portal portal = conversation.portalOf(bind, statement);
         return new WriteSeries.Candidate(
-                conversation.portalOf(bind, statement),
-                tag -> answer(frames, tag),
+                portal,
+                tag -> answer(frames, portal, tag),
                 beginsWithSync(waiting.subList(framesRead - 1, waiting.size())));
     }
 
     /** What one statement's frames asked for, and where they end. */
     private record Frames(@Nullable Prepared parsed, boolean described, int end) {}
 
-    private void answer(Frames frames, String tag) {
+    private void answer(Frames frames, Portal portal, String tag) {
         Output output = connection.output();
         for (; framesTaken < frames.end; framesTaken++) {
             connection.next();
@@ -131,7 +132,7 @@ final class Pipeline {
         if (frames.described) {
             output.signal(Output.Signal.NO_DATA);
         }
-        output.commandComplete(tag);
+        conversation.complete(portal, tag);
     }
 
     private @Nullable Message read() {

@@ -72,6 +72,7 @@ final class Session implements Shortcut.Ending {
             throw reported != null && reported.is(SqlState.OUTCOME_UNKNOWN) ? reported : transaction.fail(fatal);
         } finally {
             transaction.abandon();
+            conversation.forgetStatements();
             state.temporaries().discard();
             prepared.clear();
             plans.clear();
@@ -170,6 +171,7 @@ final class Session implements Shortcut.Ending {
     @Override
     public void ready() {
         reported = null;
+        conversation.forgetStatements();
         state.settings().reportReceipt(transaction.sentWrites().receipt());
         if (transaction.status() == Transaction.Status.NO_BLOCK) {
             portals.endTransaction(true);

@@ -107,8 +107,8 @@ public final class Locks implements AutoCloseable {
     }
 
     /**
-     * Waits until no other transaction has written to the table and is still open, and keeps new writers out. It goes on without the lock if
-     * a tablet is silent, or the cluster's version has none.
+     * Waits until no other transaction has written to the table and is still open, and keeps new writers out. It may {@linkplain
+     * TableLock#take go on without} the lock.
      */
     public void lockTable(StatementContext context, Catalog.Table table) {
         if (tables.stream().anyMatch(lock -> lock.tableId() == table.id())) {

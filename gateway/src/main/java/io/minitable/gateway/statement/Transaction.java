@@ -221,6 +221,10 @@ public final class Transaction {
         isLastStatement = isLast;
     }
 
+    public boolean isLastStatement() {
+        return isLastStatement;
+    }
+
     /** Whether the transaction is to be committed as soon as the running statement has made its changes. */
     public boolean endsWithStatement() {
         return status == Status.NO_BLOCK && (isLastStatement || !spansStatements());

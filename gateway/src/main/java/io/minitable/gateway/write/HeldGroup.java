@@ -35,6 +35,11 @@ final class HeldGroup extends WriteGroup {
     }
 
     @Override
+    boolean readsAhead() {
+        return false;
+    }
+
+    @Override
     int send(Progress progress) {
         MinitableException failure = null;
         try {

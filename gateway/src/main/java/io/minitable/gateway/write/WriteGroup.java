@@ -63,7 +63,14 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
     }
 
     public final boolean isFull() {
-        return statements.size() >= MAX_STATEMENTS || bytes >= MAX_BYTES || guesses >= readSize.rows();
+        return statements.size() >= MAX_STATEMENTS
+                || bytes >= MAX_BYTES
+                || (guesses >= readSize.rows() && readsAhead());
+    }
+
+    /** Whether the rows of all its statements are read at once, before the first is sent. */
+    boolean readsAhead() {
+        return true;
     }
 
     /** Whether another change may follow those of so many bytes. The first always may. */
