@@ -56,6 +56,7 @@ specification that it was built to. None of them is in this repository.
 - [Overload costs the writers, and not the analysts](overloaded-servers.md)
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
+- [Locks where PostgreSQL takes them](transaction-locks.md)
 - [A commit's part on a tablet](commit-parts.md)
 - [Locks that outgrow the heap, and a reload's timestamps](locks-on-disk.md)
 - [A commit whose home has lost its history](lost-homes.md)

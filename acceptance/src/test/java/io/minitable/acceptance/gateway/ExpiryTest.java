@@ -142,6 +142,9 @@ class ExpiryTest {
                 sql.run("INSERT INTO pages SELECT i, 'old' FROM generate_series(%d, %d) i"
                         .formatted(first, first + 1_999));
             }
+            // So few rows are swept only in a session that does without atomic commits.
+            sql.refuses("54000", "DELETE FROM pages");
+            sql.run("SET minitable.atomic = off");
             Future<Long> deleted =
                     threads.submit(() -> sql.run("DELETE FROM pages WHERE id >= 14000 AND state = 'old'"));
             awaitRows(other, "SELECT id FROM pages WHERE id = 14000", "");
