@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultValue what a row that lacks the column reads as, which never changes
  * @param defaultSql the default for new rows, where that is not {@code defaultValue}
  * @param dropped whether it only holds its position, so that no other column reads its cells
- * @param hidden whether it is the key that a table without a primary key was given, which SQL shows only where it is named
+ * @param hidden whether it is the key that a table without a primary key was given, which SQL shows only where it is named, or is
+ *     {@link #SOURCE_COMMIT_TIMESTAMP}
  * @param generation how it follows from the key, if it does. The source's cell of such a column is never read.
  * @param collation the default unless it holds text
  * @param unsampled whether samples leave it out. It stays so when it is dropped.
@@ -28,6 +29,19 @@ public record Column(
     /** Its values are random, so that rows spread over the tablets, and a sample has its share of rows that are equal. */
     public static final Column ROW_ID =
             new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null, Collation.DEFAULT, false);
+
+    /** In a history, the time of each row's last write to the source. SQL shows it as {@code _commit_ts}. */
+    public static final Column SOURCE_COMMIT_TIMESTAMP = new Column(
+            "........commit_ts........",
+            ColumnType.BIGINT,
+            false,
+            null,
+            null,
+            false,
+            true,
+            null,
+            Collation.DEFAULT,
+            false);
 
     public Column {
         defaultValue = defaultValue == null ? null : type.coerce(defaultValue);

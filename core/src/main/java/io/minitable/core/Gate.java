@@ -17,7 +17,7 @@ public enum Gate {
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6),
 
-    /** A history's record says when its schedule changed. */
+    /** A history keeps its rows' commit timestamps, has dates apart from watermarks, and remembers its source. */
     HISTORY_RECORDS(7);
 
     private final int since;

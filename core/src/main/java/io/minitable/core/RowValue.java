@@ -52,6 +52,21 @@ public final class RowValue {
         return padded.build();
     }
 
+    /** The row with this value as a new cell, before the one that had its number. */
+    public static ByteString inserted(ByteString row, int newCell, @Nullable Object value) {
+        Cursor cells = new Cursor(row.toByteArray());
+        Builder wider = new Builder(row.size() + newCell + 2 * Long.BYTES);
+        for (int cell = 0; cell <= newCell || cells.hasNext(); cell++) {
+            if (cell == newCell) {
+                wider.add(value);
+            } else {
+                cells.next();
+                wider.copy(cells);
+            }
+        }
+        return wider.build();
+    }
+
     /** The row with NULL in place of the values of these cells. It is the same array if they have none. */
     public static byte[] without(byte[] row, CellSet cleared) {
         int clearedBytes = 0;

@@ -2,6 +2,7 @@ package io.minitable.estimate;
 
 import io.minitable.core.Rate;
 import io.minitable.estimate.Probe.Test;
+import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.Trees;
@@ -13,6 +14,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,20 +29,32 @@ final class Lookups {
 
     /** Whether the conditions name keys that are all sampled. A few keys of which some are not are refused. */
     static boolean areAllSampled(Relation input, List<Scalar> conditions, Rate rate) {
-        if (!(input instanceof Scan scan && scan.table() instanceof Table.Stored stored) || scan.isBySite()) {
+        if (!(input instanceof Scan scan && scan.table() instanceof Table.Stored stored) || scan.hasSitesOfAnySize()) {
             return false;
         }
-        KeySelection selection = KeySelection.of(stored.schema(), scan.columns(), conditions);
+        KeySelection selection = KeySelection.of(
+                stored.schema(), scan.columns(), stored.isHistory() ? atOneTime(scan, conditions) : conditions);
         if (!selection.isPoints() || selection.ranges().isEmpty()) {
             return false;
         }
         long sampled = selection.keys().stream()
+                .map(key -> stored.isHistory() ? KeptTimes.sourceKeyOf(key) : key)
                 .filter(key -> rate.hashes().contains(key.hash()))
                 .count();
         if (sampled < Math.min(selection.ranges().size(), ThinGroups.ROWS)) {
             throw Refusal.KEY_OUTSIDE_SAMPLE.error();
         }
         return sampled == selection.ranges().size();
+    }
+
+    /** A key of a history's source is sampled at all times or at none, so any time stands for those that are asked for. */
+    private static List<Scalar> atOneTime(Scan history, List<Scalar> conditions) {
+        Variable asOf = history.columns().getFirst();
+        return Trees.append(
+                conditions.stream()
+                        .filter(condition -> !Trees.variables(condition).contains(asOf))
+                        .toList(),
+                Scalars.compare("=", asOf, Scalars.constant(Instant.EPOCH, asOf.type())));
     }
 
     /**

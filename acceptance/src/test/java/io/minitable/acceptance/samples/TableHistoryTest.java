@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,8 +143,8 @@ class TableHistoryTest {
                             + cluster.value(
                                     "SELECT (extract(epoch FROM '%s'::timestamptz) * 1e6)::bigint".formatted(time)));
                     String ofTime = " FROM pages_history WHERE as_of = '%s' ".formatted(time);
-                    assertThat(query(database, "SELECT url, lang, status, bytes" + ofTime + "ORDER BY 1"))
-                            .isEqualTo(TestCluster.query(live, "SELECT * FROM pages ORDER BY 1"));
+                    assertThat(query(database, "SELECT url, lang, status, bytes, _commit_ts" + ofTime + "ORDER BY 1"))
+                            .isEqualTo(TestCluster.query(live, "SELECT *, _commit_ts FROM pages ORDER BY 1"));
                     assertThat(query(database, "SELECT " + figures + ofTime + "GROUP BY 1 ORDER BY 1"))
                             .isEqualTo(
                                     TestCluster.query(live, "SELECT " + figures + " FROM pages GROUP BY 1 ORDER BY 1"));
@@ -161,6 +162,11 @@ class TableHistoryTest {
         String before = "(SELECT * FROM pages_history WHERE as_of = (SELECT min(as_of) FROM pages_history)) old";
         String after = "(SELECT * FROM pages_history WHERE as_of > '%s') new".formatted(times.getFirst());
         assertHolds(1000, "count(*)", before + " JOIN " + after + " USING (url) WHERE old.status <> new.status");
+        assertHolds(
+                1000,
+                "count(*)",
+                "pages_history past JOIN pages USING (url) WHERE past._commit_ts <> pages._commit_ts AND as_of = '%s'"
+                        .formatted(times.getFirst()));
         assertHolds(500, "count(*)", before + " RIGHT JOIN " + after + " USING (url) WHERE old.url IS NULL");
         assertHolds(1000, "count(*)", before + " WHERE NOT EXISTS (SELECT FROM pages WHERE pages.url = old.url)");
         assertAuditIsClean("pages_history");
@@ -173,6 +179,69 @@ class TableHistoryTest {
                 .getFirst();
         assertThat(Long.parseLong(bounds.getFirst())).as(rows).isBetween(truth * 8 / 10, truth);
         assertThat(Long.parseLong(bounds.getLast())).as(rows).isBetween(truth, truth * 12 / 10);
+    }
+
+    @Test
+    void aKeyOutsideTheSampleIsRefusedAndOneInsideIsNotScaled() throws SQLException {
+        create("looked");
+        cluster.execute(keep("looked"));
+        keepAnother("looked");
+        String first = times("looked", "kept").getFirst();
+        List<String> sampled = query("minitable@50pct", "SELECT url FROM looked").stream()
+                .map(List::getFirst)
+                .toList();
+        String outside = IntStream.rangeClosed(1, 4000)
+                .mapToObj(i -> "p" + i)
+                .filter(url -> !sampled.contains(url))
+                .findFirst()
+                .orElseThrow();
+
+        String count = "SELECT count(*) FROM looked_history WHERE url IN ('%s', '%s')";
+        String ofSampled = count.formatted(sampled.getFirst(), sampled.getLast());
+        assertThat(cluster.value(ofSampled)).isEqualTo("4");
+        assertThat(cluster.value(ofSampled + " AND as_of = '%s'".formatted(first)))
+                .isEqualTo("2");
+        assertRefused("0A000", count.formatted(sampled.getFirst(), outside));
+        assertRefused(
+                "0A000",
+                "SELECT status FROM looked_history WHERE url = '%s' AND as_of = '%s'".formatted(outside, first));
+    }
+
+    @Test
+    void aStoppedOneIsResumedOnlyByItsOwnTable() throws SQLException {
+        String stem = "t".repeat(55);
+        for (String table : List.of(stem + "_eu", stem + "_us", "swapped", "moved")) {
+            cluster.execute("CREATE TABLE %s (id int PRIMARY KEY, a int, b int)".formatted(table));
+        }
+        cluster.execute(keep(stem + "_eu"), "CALL minitable.stop_history('%s_eu')".formatted(stem));
+        assertRefused("42P07", keep(stem + "_us"));
+        cluster.execute(keep(stem + "_eu"));
+
+        String swap =
+                "ALTER TABLE swapped RENAME a TO c; ALTER TABLE swapped RENAME b TO a; ALTER TABLE swapped RENAME c TO b";
+        String stop = "CALL minitable.stop_history('swapped')";
+        cluster.execute(keep("swapped"), stop, swap, keep("swapped"), stop);
+        cluster.execute("DROP TABLE swapped", "CREATE TABLE swapped (id int PRIMARY KEY, a int, b int)");
+        assertRefused("55000", keep("swapped"));
+
+        cluster.execute(
+                keep("moved"),
+                "ALTER TABLE moved RENAME TO there",
+                "CALL minitable.stop_history('there')",
+                keep("there"));
+        assertThat(cluster.value("SELECT history_name FROM minitable.histories WHERE table_name = 'there'"))
+                .isEqualTo("moved_history");
+    }
+
+    @Test
+    void aRowWithNoRoomForItsCommitTimestampIsKeptWithout() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE wide (id int PRIMARY KEY, body text)",
+                "INSERT INTO wide SELECT i, string_agg(repeat('x', 65535), '') || repeat('x', 13) FROM generate_series(1, 2) i, generate_series(1, 16) part GROUP BY i",
+                keep("wide").replace("50%", "100%"));
+
+        assertThat(cluster.value("SELECT sum(length(body)) FROM wide_history")).isEqualTo("2097146");
+        assertRefused("0A000", "SELECT _commit_ts FROM wide_history");
     }
 
     @Test
@@ -236,6 +305,7 @@ class TableHistoryTest {
                 "BEGIN; ALTER TABLE loads RENAME COLUMN ms TO m; ALTER TABLE loads RENAME COLUMN m TO millis; COMMIT",
                 "CALL minitable.drop_sample('loads', '50%')",
                 "CALL minitable.drop_sample('loads', '10%')");
+        cluster.execute("UPDATE loads SET millis = 8 WHERE bytes > 0");
         keepAnother("loads");
         cluster.execute(
                 "BEGIN; TRUNCATE loads; INSERT INTO loads SELECT 'p' || i FROM generate_series(1, 100) i; COMMIT");
@@ -243,7 +313,10 @@ class TableHistoryTest {
         List<List<String>> all = rowsOf("loads_history");
         assertThat(all).startsWith(first.getFirst()).containsAll(first).hasSizeGreaterThan(2 * first.size());
         assertThat(query("minitable", "SELECT DISTINCT millis, initial FROM loads_history"))
-                .containsExactlyInAnyOrder(List.of("7", "p"), List.of("7", "k"));
+                .containsExactlyInAnyOrder(List.of("7", "p"), List.of("8", "p"), List.of("7", "k"));
+
+        assertThat(query("minitable", "SELECT DISTINCT to_timestamp(_commit_ts / 1e6) < as_of FROM loads_history"))
+                .containsExactly(List.of("t"));
 
         String location = backups.resolve("one").toString();
         cluster.execute("CALL minitable.backup('%s')".formatted(location));

@@ -44,7 +44,7 @@ final class Alterations {
             put(new NameStarts(store).renamed(table, request.getNewName(), nowMicros));
         }
         views.rename(request.getName(), request.getNewName(), nowMicros);
-        new HistoryChanges(store).renameSource(request.getName(), request.getNewName());
+        new HistoryChanges(store).followRename(request.getName(), request.getNewName());
     }
 
     void addColumn(AddColumn request) {
@@ -153,8 +153,9 @@ final class Alterations {
         table.samples().forEach(sample -> SampleBands.requireHashedColumnsSampled(sample, after));
         TableDescriptor fitted = SampleBands.fitted(altered.setSchema(schema).build());
         Optional<TableDescriptor> history = new HistoryChanges(store).following(fitted, cascading, nowMicros);
-        history.ifPresent(kept -> cascading.forEach(
-                position -> lostViews.addAll(store.catalog().views().readersOf(kept.getName(), position + 1))));
+        history.ifPresent(kept -> cascading.forEach(position -> lostViews.addAll(store.catalog()
+                .views()
+                .readersOf(kept.getName(), HistoryColumns.layoutOf(kept).positionOf(position)))));
         views.dropWithReaders(lostViews);
         history.ifPresent(store::put);
         if (after.unsampledCells().equals(table.schema().unsampledCells())) {

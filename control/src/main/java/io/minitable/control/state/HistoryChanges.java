@@ -7,6 +7,7 @@ import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ChangeHistory;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TableHistory;
 import io.minitable.protocol.TableHistory.Time;
@@ -15,12 +16,18 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.KeptLimits;
 import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.rpc.cluster.TemporaryName;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Changes the records of tables' histories, and keeps other changes from harming those. {@link KeptTimes} says what a record means. */
 record HistoryChanges(CatalogStore store) {
+    /** For reads at earlier watermarks. Samples serve those for two minutes by default. */
+    private static final long LISTED_AFTER_EXPIRY_MICROS = TimeUnit.HOURS.toMicros(1);
+
     /** Fails for a change that would erase a history unasked, alter it by itself, or leave it without its source. */
     void requireUnharmedBy(CatalogChange change) {
         String altered = switch (change.getChangeCase()) {
@@ -74,7 +81,7 @@ record HistoryChanges(CatalogStore store) {
         Catalog.Table source = requireSource(asked);
         Rate rate = new KeptTimes(asked).rate();
         TableDescriptor history = table.toBuilder()
-                .setSchema(HistoryColumns.of(source.descriptor()))
+                .setSchema(withTimestamps(HistoryColumns.of(source.descriptor())))
                 .setHistory(scheduled(TableHistory.getDefaultInstance(), asked, nowMicros)
                         .setVersion(store.nextVersion()))
                 .build();
@@ -93,18 +100,32 @@ record HistoryChanges(CatalogStore store) {
     /** One that starts or resumes is due at once, unless the period has a time. With two, a total by period would count most rows twice. */
     private static TableHistory.Builder scheduled(TableHistory before, TableHistory asked, long nowMicros) {
         var next = new KeptTimes(asked);
+        long date = dateOf(asked, nowMicros);
         long lastKept = new KeptTimes(before).at(Long.MAX_VALUE).last();
         long dueAt = before.getSource().isEmpty()
-                ? Math.max(nowMicros, lastKept == 0 ? 0 : next.periodOf(lastKept) + asked.getEveryMicros())
-                : before.getDueAt() <= nowMicros || before.getEveryMicros() == asked.getEveryMicros()
+                ? Math.max(date, lastKept == 0 ? 0 : next.periodOf(lastKept) + asked.getEveryMicros())
+                : before.getDueAt() <= date || before.getEveryMicros() == asked.getEveryMicros()
                         ? before.getDueAt()
-                        : next.periodOf(nowMicros) + asked.getEveryMicros();
+                        : next.periodOf(date) + asked.getEveryMicros();
         return before.toBuilder()
                 .setSource(asked.getSource())
+                .clearFormerSource()
                 .setRate(next.rate().toString())
                 .setEveryMicros(asked.getEveryMicros())
                 .setKeepMicros(asked.getKeepMicros())
                 .setDueAt(dueAt);
+    }
+
+    private static long dateOf(TableHistory asked, long nowMicros) {
+        return asked.getDueAt() == 0 ? nowMicros : asked.getDueAt();
+    }
+
+    private boolean isUpgraded() {
+        return Gate.HISTORY_RECORDS.isOpenAt(store.catalog().clusterVersion());
+    }
+
+    private SchemaDescriptor withTimestamps(SchemaDescriptor history) {
+        return isUpgraded() ? HistoryColumns.withTimestamps(history) : history;
     }
 
     void apply(ChangeHistory change, long nowMicros) {
@@ -115,7 +136,7 @@ record HistoryChanges(CatalogStore store) {
         switch (change.getChangeCase()) {
             case SCHEDULE -> {
                 if (change.getSchedule().getSource().isEmpty()) {
-                    put(table.descriptor(), withMissed(table, nowMicros).clearSource());
+                    put(table.descriptor(), stopped(withMissed(table, dateOf(change.getSchedule(), nowMicros))));
                 } else {
                     schedule(table, change.getSchedule(), nowMicros);
                 }
@@ -126,19 +147,26 @@ record HistoryChanges(CatalogStore store) {
         }
     }
 
+    private TableHistory.Builder stopped(TableHistory.Builder history) {
+        return KeptTimes.stop(history, store.catalog().clusterVersion());
+    }
+
     private void schedule(Catalog.Table table, TableHistory asked, long nowMicros) {
         KeptTimes kept = KeptTimes.of(table);
         Catalog.Table source =
                 kept.history().getSource().equals(asked.getSource()) ? requireSource(asked) : requireMayStart(asked);
-        if (!kept.isStopped() && !kept.history().getSource().equals(source.name())) {
+        String own = kept.isStopped()
+                ? kept.history().getFormerSource()
+                : kept.history().getSource();
+        if (!own.isEmpty() && !own.equals(source.name())) {
             throw SqlState.DUPLICATE_TABLE.error(
-                    "\"%s\" is the history of \"%s\""
-                            .formatted(table.name(), kept.history().getSource()),
-                    "Rename it first.");
+                    "\"%s\" is the history of \"%s\"".formatted(table.name(), own), "Rename it first.");
         } else if (!kept.rate().equals(new KeptTimes(asked).rate())) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "history \"%s\" has the rate %s, which cannot change".formatted(table.name(), kept.rate()),
                     "To begin another, stop it and rename it.");
+        } else if (kept.isStopped()) {
+            HistoryColumns.requireSameMeanings(table.descriptor(), source.descriptor());
         }
         putFollowing(table, scheduled(kept.history(), asked, nowMicros), nowMicros);
     }
@@ -153,6 +181,7 @@ record HistoryChanges(CatalogStore store) {
     private TableDescriptor following(
             TableDescriptor history, TableDescriptor source, List<Integer> cascading, long nowMicros) {
         TableDescriptor.Builder next = HistoryColumns.following(history, source, cascading).toBuilder();
+        next.setSchema(withTimestamps(next.getSchema()));
         if (next.getSchema().equals(history.getSchema())) {
             return history;
         }
@@ -185,22 +214,42 @@ record HistoryChanges(CatalogStore store) {
     private TableHistory.Builder begun(Catalog.Table table, ChangeHistory.Begin begin) {
         KeptTimes kept = KeptTimes.of(table);
         TableHistory before = kept.history();
+        long asOf = begin.getAsOf();
+        boolean goesBack = begin.getWatermark() != 0 && kept.isAheadOf(asOf);
         if (begin.getVersion() != before.getVersion()
-                || begin.getAsOf() < Math.max(before.getDueAt(), kept.latest() + 1)
+                || !kept.isDue(asOf)
+                || (!goesBack && asOf < Math.max(before.getDueAt(), kept.latest() + 1))
                 || store.catalog().table(before.getSource()).stream()
                         .noneMatch(source -> source.id() == begin.getSourceId())) {
             throw overtaken(table);
         }
-        return withMissed(table, begin.getAsOf())
+        return (goesBack ? setBack(kept, asOf) : withMissed(table, asOf))
                 .setCopy(TableHistory.Copy.newBuilder()
-                        .setAsOf(begin.getAsOf())
+                        .setAsOf(asOf)
+                        .setWatermark(begin.getWatermark())
                         .setGatewayId(begin.getGatewayId())
                         .setFollowsAbandoned(before.hasCopy())
                         .setForcedTablets(table.descriptor().getAbandonedTabletIdsCount()));
     }
 
+    /** For a copy once a wrong date has been put right. Its rows go before those of later dates, so reads must leave a gap there. */
+    private static TableHistory.Builder setBack(KeptTimes kept, long asOf) {
+        TableHistory.Builder history = kept.history().toBuilder()
+                .setDueAt(kept.periodOf(asOf))
+                .clearMissed()
+                .addAllMissed(kept.missedBy(asOf).stream()
+                        .filter(due -> due < kept.periodOf(asOf))
+                        .toList());
+        for (Time.Builder time : history.getTimesBuilderList()) {
+            if (time.getAsOf() > asOf && time.setFollowsAbandoned(true).getExpiredAt() == 0) {
+                break;
+            }
+        }
+        return history;
+    }
+
     /** The one step that shows a time, and hides those that expire with it. */
-    private static TableHistory.Builder finished(Catalog.Table table, ChangeHistory.Finish finish, long nowMicros) {
+    private TableHistory.Builder finished(Catalog.Table table, ChangeHistory.Finish finish, long nowMicros) {
         KeptTimes kept = KeptTimes.of(table);
         TableHistory.Copy copy = kept.history().getCopy();
         if (kept.isStopped()
@@ -210,21 +259,37 @@ record HistoryChanges(CatalogStore store) {
             throw overtaken(table);
         }
         long keptAt = Math.max(Math.max(nowMicros, finish.getWrittenAt()), kept.changedAt()) + 1;
-        long every = kept.history().getEveryMicros();
-        long period = kept.periodOf(copy.getAsOf());
-        TableHistory.Builder next =
-                kept.history().toBuilder().clearCopy().clearTimes().setDueAt(period + every);
-        var added = Time.newBuilder()
+        TableHistory.Builder next = kept.history().toBuilder()
+                .clearCopy()
+                .clearTimes()
+                .setDueAt(kept.freePeriodAfter(copy.getAsOf()))
+                .clearLimits()
+                .addAllLimits(new KeptLimits(table).with(finish.getLimits(), copy.getAsOf()));
+
+        List<Time> listed = new ArrayList<>();
+        for (Time time : kept.history().getTimesList()) {
+            if (time.getExpiredAt() == 0 || keptAt - time.getExpiredAt() < LISTED_AFTER_EXPIRY_MICROS) {
+                listed.add(time);
+            } else if (isUpgraded()) {
+                next.setListedSince(Math.max(next.getListedSince(), time.getExpiredAt()));
+            }
+        }
+        listed.add(Time.newBuilder()
                 .setAsOf(copy.getAsOf())
+                .setWatermark(copy.getWatermark())
                 .setRows(finish.getRows())
                 .setUnsampledCells(finish.getUnsampledCells())
+                .setHasCommitTimestamps(finish.getHasCommitTimestamps())
                 .setKeptAt(keptAt)
-                .setFollowsAbandoned(copy.getFollowsAbandoned());
-        next.addAllTimes(kept.times()).addTimes(added);
-        next.getTimesBuilderList()
-                .subList(0, new KeptTimes(next.build()).expiredCount())
+                .setFollowsAbandoned(copy.getFollowsAbandoned())
+                .build());
+        listed.sort(Comparator.comparingLong(Time::getAsOf));
+        next.addAllTimes(listed).getTimesBuilderList().stream()
+                .filter(time -> time.getExpiredAt() == 0)
+                .limit(new KeptTimes(next.build()).expiredCount())
+                .toList()
                 .forEach(time -> time.setExpiredAt(keptAt));
-        return next.clearLimits().addAllLimits(new KeptLimits(table).with(finish.getLimits(), copy.getAsOf()));
+        return next;
     }
 
     private static RuntimeException overtaken(Catalog.Table table) {
@@ -232,12 +297,19 @@ record HistoryChanges(CatalogStore store) {
                 "history \"" + table.name() + "\" or its source has changed while a time was being copied");
     }
 
-    void renameSource(String name, String newName) {
+    /** A history follows its source's name. A stopped one that is renamed itself has been set aside, and is no longer that table's. */
+    void followRename(String name, String newName) {
         store.catalog()
                 .historyOf(name)
                 .ifPresent(table -> put(
                         table.descriptor(),
                         KeptTimes.of(table).history().toBuilder().setSource(newName)));
+        store.catalog()
+                .table(newName)
+                .filter(Catalog.Table::isHistory)
+                .ifPresent(table -> put(
+                        table.descriptor(),
+                        KeptTimes.of(table).history().toBuilder().clearFormerSource()));
     }
 
     /** A history that returns to service is stopped if its source has got another meanwhile. */
@@ -247,7 +319,7 @@ record HistoryChanges(CatalogStore store) {
                         || store.catalog().historyOf(history.getSource()).isEmpty()
                 ? kept
                 : kept.toBuilder()
-                        .setHistory(stamped(history, history.toBuilder().clearSource()))
+                        .setHistory(stamped(history, stopped(history.toBuilder())))
                         .build();
     }
 
@@ -255,7 +327,7 @@ record HistoryChanges(CatalogStore store) {
         boolean isRescheduled = !after.getSource().equals(before.getSource())
                 || after.getEveryMicros() != before.getEveryMicros()
                 || after.getKeepMicros() != before.getKeepMicros();
-        if (isRescheduled && Gate.HISTORY_RECORDS.isOpenAt(store.catalog().clusterVersion())) {
+        if (isRescheduled && isUpgraded()) {
             after.setScheduledVersion(store.nextVersion());
         }
         return after.setVersion(store.nextVersion());

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.Gate;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TableHistory;
 import io.minitable.protocol.TableHistory.Time;
@@ -54,6 +55,9 @@ record HistoryRecall(CatalogStore store, Catalog own, Catalog remembered) {
                 .limit(all.expiredCount())
                 .filter(time -> ours.isDead(time.getAsOf()) || theirs.isDead(time.getAsOf()))
                 .toList();
+        if (Gate.HISTORY_RECORDS.isOpenAt(store.catalog().clusterVersion())) {
+            joined.setListedSince(Math.max(ours.changedAt(), theirs.changedAt()));
+        }
         return joined.clearTimes()
                 .addAllTimes(times.subList(expired.isEmpty() ? 0 : times.indexOf(expired.getLast()) + 1, times.size()))
                 .clearLimits()
@@ -63,7 +67,7 @@ record HistoryRecall(CatalogStore store, Catalog own, Catalog remembered) {
                         .sorted(Comparator.comparingLong(TableHistory.Limits::getLastAsOf))
                         .toList())
                 .setDueAt(Math.max(ours.history().getDueAt(), theirs.history().getDueAt()))
-                .setCopy(TableHistory.Copy.newBuilder().setAsOf(Math.max(ours.latest(), theirs.latest()) + 1))
+                .setCopy(TableHistory.Copy.newBuilder().setAsOf(Math.max(ours.lastBegun(), theirs.lastBegun()) + 1))
                 .setVersion(store.nextVersion())
                 .build();
     }

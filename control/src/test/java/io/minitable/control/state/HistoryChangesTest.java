@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryChangesTest {
     private static final String OVERTAKEN = "40001";
 
+    private static final long HOUR = 3_600_000_000L;
+
     private final Random random = new Random(1);
     private ControlState state = new ControlState();
     private ControlState beforeTheHistory = state;
@@ -151,6 +153,54 @@ class HistoryChangesTest {
 
         assertThat(times()).containsExactly(300L, 1_000_050L);
         assertThat(kept().missedBy(1_000_060)).containsExactly(999_800L, 999_900L);
+    }
+
+    @Test
+    void anEarlierWatermarkGoesOnSeeingItsTimesForAnHourAndIsThenRefused() throws Exception {
+        keep(160, new ValueRange(1L, 1_000L));
+        long watermark = kept().changedAt();
+        KeptTimes.Span seen = kept().at(watermark);
+        for (long asOf = 200; asOf <= 900; asOf += 100) {
+            keep(asOf, new ValueRange(2L, 5L));
+        }
+        assertThat(kept().at(watermark)).isEqualTo(seen);
+        assertThat(new KeptLimits(history()).of(2, watermark)).contains(new ValueRange(1L, 1_000L));
+
+        keep(2 * HOUR);
+        assertThat(kept().history().getListedSince()).isGreaterThan(watermark);
+        assertThat(kept().history().getTimesList()).hasSize(4);
+    }
+
+    @Test
+    void timesGoOnByTheRightDateAfterOneWasKeptByAWrongOne() throws Exception {
+        reschedule(
+                kept().history().toBuilder()
+                        .setEveryMicros(HOUR)
+                        .setKeepMicros(3 * HOUR)
+                        .build(),
+                150);
+        keep(160, new ValueRange(1L, 2L));
+        keep(3 * HOUR + 1, new ValueRange(1L, 1_000L));
+        assertThat(kept().isDue(HOUR - 1)).isFalse();
+
+        assertThat(begin(HOUR + 1)).isEmpty();
+        assertThat(kept().at(Long.MAX_VALUE).gaps()).containsExactly(new KeptTimes.Gap(160, 3 * HOUR + 1));
+        assertThat(kept().isDead(HOUR + 1)).isFalse();
+        keep(HOUR + 2, new ValueRange(1L, 2L));
+        assertThat(kept().isDead(HOUR + 1)).isTrue();
+        assertThat(kept().isDead(2 * HOUR + 1)).isFalse();
+        assertThat(begin(HOUR + 3)).isEqualTo(OVERTAKEN);
+        keep(2 * HOUR + 1, new ValueRange(1L, 2L));
+
+        assertThat(times()).containsExactly(160L, HOUR + 2, 2 * HOUR + 1, 3 * HOUR + 1);
+        assertThat(kept().missedBy(3 * HOUR + 5)).isEmpty();
+        assertThat(kept().history().getDueAt())
+                .as("after the period that has a time")
+                .isEqualTo(4 * HOUR);
+        for (long hour = 4; hour <= 6; hour++) {
+            keep(hour * HOUR, new ValueRange(1L, 2L));
+        }
+        assertThat(new KeptLimits(history()).of(2, Long.MAX_VALUE)).contains(new ValueRange(1L, 1_000L));
     }
 
     @Test
@@ -318,8 +368,9 @@ class HistoryChangesTest {
     }
 
     private void reschedule(TableHistory schedule, long nowMicros) throws InvalidProtocolBufferException {
-        ChangeHistory.Builder asked =
-                ChangeHistory.newBuilder().setTableId(history().id()).setSchedule(schedule);
+        ChangeHistory.Builder asked = ChangeHistory.newBuilder()
+                .setTableId(history().id())
+                .setSchedule(schedule.toBuilder().clearDueAt());
         assertThat(change(CatalogChange.newBuilder().setChangeHistory(asked), nowMicros))
                 .isEmpty();
     }
@@ -330,7 +381,8 @@ class HistoryChangesTest {
                 .setBegin(ChangeHistory.Begin.newBuilder()
                         .setVersion(kept().history().getVersion())
                         .setSourceId(state.catalog().requireTable("docs").id())
-                        .setAsOf(asOf));
+                        .setAsOf(asOf)
+                        .setWatermark(asOf));
     }
 
     private String begin(long asOf) throws InvalidProtocolBufferException {

@@ -14,6 +14,7 @@ import io.minitable.protocol.TableHistory;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.KeptTimes;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -35,16 +36,13 @@ record HistoryCalls(StatementContext context) {
                 .setRate(rate.toString())
                 .setEveryMicros(TimeUnit.MICROSECONDS.convert(every))
                 .setKeepMicros(TimeUnit.MICROSECONDS.convert(keep))
+                .setDueAt(context.services().histories().dateMicros())
                 .build();
         String name = nameFor(source);
-        Optional<Catalog.Table> existing =
-                catalog.historyOf(source.name()).or(() -> catalog.table(name).filter(Catalog.Table::isHistory));
+        Optional<Catalog.Table> existing = catalog.historyOf(source.name()).or(() -> toResume(source, catalog));
         boolean resumes =
                 existing.map(KeptTimes::of).filter(KeptTimes::isStopped).isPresent();
-        long since = resumes
-                ? new KeptTimes(asked)
-                        .periodOf(context.services().cluster().clock().lowerBoundMicros())
-                : 0;
+        long since = resumes ? new KeptTimes(asked).periodOf(asked.getDueAt()) : 0;
         if (existing.isPresent()) {
             schedule(existing.get(), asked);
         } else {
@@ -62,6 +60,30 @@ record HistoryCalls(StatementContext context) {
         return Result.done("CALL");
     }
 
+    /** The history that a table without a running one would go on with. The controllers refuse one that is another table's. */
+    private static Optional<Catalog.Table> toResume(Catalog.Table source, Catalog catalog) {
+        Optional<Catalog.Table> named = catalog.table(nameFor(source)).filter(Catalog.Table::isHistory);
+        if (named.isEmpty()) {
+            return catalog.tables().stream()
+                    .filter(table ->
+                            table.descriptor().getHistory().getFormerSource().equals(source.name()))
+                    .max(Comparator.comparingLong(table -> KeptTimes.of(table).changedAt()));
+        }
+        KeptTimes kept = KeptTimes.of(named.get());
+        if (kept.isStopped()
+                && kept.history().getFormerSource().isEmpty()
+                && catalog.tables().stream()
+                                .filter(table ->
+                                        !table.isHistory() && nameFor(table).equals(nameFor(source)))
+                                .count()
+                        > 1) {
+            throw SqlState.DUPLICATE_TABLE.error(
+                    "\"%s\" may be the history of another table, whose name begins alike".formatted(nameFor(source)),
+                    "Rename it first, or rename that table.");
+        }
+        return named;
+    }
+
     /** Names have at most 63 bytes, so a long one gives up its end. */
     private static String nameFor(Catalog.Table source) {
         String name = source.name();
@@ -73,7 +95,11 @@ record HistoryCalls(StatementContext context) {
 
     /** Its times stay, and no longer expire. */
     Result stop(Catalog.Table table) {
-        schedule(table.isHistory() ? table : historyOf(table), TableHistory.getDefaultInstance());
+        schedule(
+                table.isHistory() ? table : historyOf(table),
+                TableHistory.newBuilder()
+                        .setDueAt(context.services().histories().dateMicros())
+                        .build());
         return Result.done("CALL");
     }
 

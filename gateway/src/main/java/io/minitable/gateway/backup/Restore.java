@@ -26,6 +26,7 @@ import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.rpc.cluster.Versions;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Name;
@@ -63,14 +64,17 @@ final class Restore implements Work {
         Source copiedAs(String name) {
             TableDescriptor.Builder copy = saved.toBuilder().setName(name);
             copy.getSchemaBuilder().clearExpiry();
+            if (saved.hasHistory()) {
+                copy.getHistoryBuilder().clearFormerSource();
+            }
             return new Source(copy.build(), data, stagingName);
         }
 
         /** A history that comes back by itself is stopped, since its source's name may mean another table now. */
-        Source alone() {
+        Source alone(ClusterVersion version) {
             TableDescriptor.Builder alone = saved.toBuilder();
             if (saved.hasHistory()) {
-                alone.getHistoryBuilder().clearSource();
+                var _ = KeptTimes.stop(alone.getHistoryBuilder(), version);
             }
             return new Source(alone.build(), data, stagingName);
         }
@@ -220,7 +224,7 @@ final class Restore implements Work {
         if (!job.hasTable()) {
             return all;
         }
-        Source only = named(all, job.getTable()).alone();
+        Source only = named(all, job.getTable()).alone(cluster.version());
         if (!job.hasNewName()) {
             return List.of(only);
         }

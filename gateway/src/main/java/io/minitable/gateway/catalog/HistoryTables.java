@@ -37,9 +37,9 @@ final class HistoryTables {
     static final SystemTable TIMES = SystemTable.of(
             Schema.MINITABLE.sqlName(),
             "history_times",
-            "history_name text, as_of timestamptz, state text, sample_rows int8",
+            "history_name text, as_of timestamptz, state text, sample_rows int8, watermark int8",
             view -> {
-                long now = view.services().cluster().clock().lowerBoundMicros();
+                long now = view.services().histories().dateMicros();
                 List<@Nullable Object[]> rows = new ArrayList<>();
                 histories(view)
                         .forEach(table -> rows.addAll(
@@ -114,13 +114,18 @@ final class HistoryTables {
         Map<Long, @Nullable Object[]> rows = new TreeMap<>();
         kept.missedBy(now).stream()
                 .filter(due -> kept.periodOf(due) != kept.periodOf(copying))
-                .forEach(due -> rows.put(due, row(table.name(), time(due), "missed", null)));
+                .forEach(due -> rows.put(due, row(table.name(), time(due), "missed", null, null)));
         kept.times()
                 .forEach(each -> rows.put(
                         each.getAsOf(),
-                        row(table.name(), time(each.getAsOf()), states.apply(each.getAsOf()), each.getRows())));
+                        row(
+                                table.name(),
+                                time(each.getAsOf()),
+                                states.apply(each.getAsOf()),
+                                each.getRows(),
+                                KeptTimes.watermarkOf(each))));
         if (copying != 0) {
-            rows.put(copying, row(table.name(), time(copying), "copying", null));
+            rows.put(copying, row(table.name(), time(copying), "copying", null, null));
         }
         return rows;
     }

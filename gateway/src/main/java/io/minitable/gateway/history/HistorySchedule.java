@@ -64,6 +64,7 @@ public final class HistorySchedule {
                 new WatermarkReader(environment, cluster),
                 new TailFetcher(environment, cluster, client),
                 new PacedWrites(environment),
+                new HistoryDate(cluster.clock(), environment::wallClockMicros, environment.loop()::nanoTime),
                 Counter.builder("minitable.gateway.history.rows")
                         .description("Rows that this gateway has copied into histories")
                         .register(environment.meters()));
@@ -72,6 +73,11 @@ public final class HistorySchedule {
 
     public Duration shortestPeriod() {
         return shortestPeriod;
+    }
+
+    /** The date that histories go by. */
+    public long dateMicros() {
+        return tools.date().micros();
     }
 
     /** Blocks until queries through any gateway see a time of the history that is no earlier than this moment. */
@@ -94,10 +100,10 @@ public final class HistorySchedule {
 
     private void look() {
         long now = cluster.clock().lowerBoundMicros();
+        HistoryDate.Reading date = tools.date();
         List<Catalog.Table> due = cluster.catalog().tables().stream()
                 .filter(table -> table.isHistory() && !turns.contains(table.id()))
-                .filter(table -> !KeptTimes.of(table).isStopped()
-                        && table.descriptor().getHistory().getDueAt() <= now)
+                .filter(table -> !date.isDoubted() && KeptTimes.of(table).isDue(date.micros()))
                 .toList();
         if (!due.isEmpty() && look.isDone() && !cluster.isDraining()) {
             look = tools.controllers()

@@ -5,7 +5,9 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.control.ControlClient;
+import io.minitable.core.Gate;
 import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.ChangeHistory;
 import io.minitable.protocol.TableHistory;
 import io.minitable.query.fetch.Cancellation;
@@ -41,7 +43,18 @@ final class HistoryTurn {
             WatermarkReader watermarks,
             TailFetcher tails,
             PacedWrites writes,
+            HistoryDate dates,
             Counter copiedRows) {
+        boolean isUpgraded() {
+            return Gate.HISTORY_RECORDS.isOpenAt(cluster.version());
+        }
+
+        /** Gateways of 0.6 go by the clock. */
+        HistoryDate.Reading date() {
+            HistoryDate.Reading date = dates.read();
+            return isUpgraded() ? date : new HistoryDate.Reading(cluster.clock().lowerBoundMicros(), true, false);
+        }
+
         boolean hasReached(long tableId, long watermark, Duration patience, Cancellation cancellation) {
             return cancellation.await(watermarks
                     .readAtLeast(List.of(tableId), watermark, patience)
@@ -72,20 +85,30 @@ final class HistoryTurn {
         cancellation.await(tools.client
                 .awaitStart(source.startMicros(), tools.cluster.clock())
                 .thenApply(_ -> true));
-        long since = Math.max(
-                tools.cluster.clock().lowerBoundMicros(), KeptTimes.of(history).latest() + 1);
+        long since = tools.cluster.clock().lowerBoundMicros();
         ChangeHistory.Finish.Builder finish;
         try (Snapshot snapshot = tools.snapshots.takeSince(since, tools.client.table(source), cancellation)) {
+            long asOf = dateOf(snapshot);
             change(ChangeHistory.newBuilder()
                     .setBegin(ChangeHistory.Begin.newBuilder()
                             .setVersion(due.getVersion())
                             .setSourceId(source.id())
-                            .setAsOf(snapshot.timestamp())
+                            .setAsOf(asOf)
+                            .setWatermark(tools.isUpgraded() ? snapshot.timestamp() : 0)
                             .setGatewayId(tools.environment.self().getId())));
-            TableHistory.Limits ranges = limits.at(snapshot.timestamp());
-            finish = new SampleCopy(tools, history.id(), snapshot, source).run().setLimits(ranges);
+            var copy = new SampleCopy(tools, history.id(), asOf, snapshot, source);
+            TableHistory.Limits ranges = limits.at(snapshot.timestamp(), copy.layout());
+            finish = copy.run().setLimits(ranges);
         }
         change(ChangeHistory.newBuilder().setFinish(finish));
+    }
+
+    private long dateOf(Snapshot snapshot) {
+        HistoryDate.Reading date = tools.date();
+        if (date.isDoubted()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("this machine's date has just leapt");
+        }
+        return date.isClock() ? snapshot.timestamp() : date.micros();
     }
 
     private void change(ChangeHistory.Builder change) {

@@ -1,5 +1,6 @@
 package io.minitable.gateway.history;
 
+import com.google.protobuf.ByteString;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.core.CellSet;
@@ -12,10 +13,12 @@ import io.minitable.protocol.ChangeHistory;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.StoredRow;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Snapshot;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.HistoryLayout;
 import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
@@ -44,18 +47,26 @@ final class SampleCopy {
     private final long sourceId;
     private final long asOf;
     private final CellSet unsampled;
+    private final HistoryLayout layout;
     private final Queue<Snapshot.Piece> pieces;
     private final Cancellation cancellation = new Cancellation();
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong writtenAt = new AtomicLong();
+    private volatile boolean hasTimestamps;
 
-    SampleCopy(HistoryTurn.Tools tools, long historyId, Snapshot snapshot, Catalog.Table source) {
+    SampleCopy(HistoryTurn.Tools tools, long historyId, long asOf, Snapshot snapshot, Catalog.Table source) {
         this.tools = tools;
         this.historyId = historyId;
         this.sourceId = source.id();
         this.unsampled = source.schema().unsampledCells();
-        this.asOf = snapshot.timestamp();
+        this.asOf = asOf;
+        this.layout = HistoryLayout.of(history().schema());
+        this.hasTimestamps = layout.hasTimestamps();
         this.pieces = new ConcurrentLinkedQueue<>(snapshot.pieces(sourceId, List.of(KeyRange.ALL)));
+    }
+
+    HistoryLayout layout() {
+        return layout;
     }
 
     /** Blocks until every row is acknowledged. */
@@ -69,7 +80,8 @@ final class SampleCopy {
         return ChangeHistory.Finish.newBuilder()
                 .setAsOf(asOf)
                 .setRows(rows.get())
-                .setUnsampledCells(unsampled.bits())
+                .setUnsampledCells(layout.cellsOf(unsampled).bits())
+                .setHasCommitTimestamps(hasTimestamps)
                 .setWrittenAt(writtenAt.get());
     }
 
@@ -120,7 +132,7 @@ final class SampleCopy {
                     .map(row -> new Write(
                             Mutation.Kind.PUT,
                             time.followedBy(Key.from(row.getKey())),
-                            RowValue.padded(row.getValue(), 0, history.schema()::isDropped),
+                            RowValue.padded(withTimestamp(row), 0, history.schema()::isDropped),
                             0))
                     .toList();
             try {
@@ -135,6 +147,18 @@ final class SampleCopy {
                 cancellation.pause(WRITE_PAUSE);
             }
         }
+    }
+
+    /** A time matters more than its timestamps, so it goes without them if a row has no room for one. */
+    private ByteString withTimestamp(StoredRow row) {
+        ByteString stamped = layout.rowOf(row.getValue(), row.getCommitTimestamp());
+        if (stamped.size() <= RowValue.MAX_BYTES) {
+            return stamped;
+        }
+        hasTimestamps = false;
+        return RowValue.cellCount(row.getValue()) <= layout.timestampCell()
+                ? row.getValue()
+                : layout.rowOf(row.getValue(), null);
     }
 
     /** As it is now. Fails once the copy can no longer be finished. */

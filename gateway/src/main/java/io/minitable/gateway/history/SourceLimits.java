@@ -6,6 +6,7 @@ import io.minitable.estimate.StoredColumn;
 import io.minitable.protocol.TableHistory;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.HistoryLayout;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
@@ -49,12 +50,12 @@ final class SourceLimits {
     }
 
     /** A column is left out if some tablet cannot tell. */
-    TableHistory.Limits at(long timestamp) {
+    TableHistory.Limits at(long timestamp, HistoryLayout layout) {
         TableHistory.Limits.Builder limits = TableHistory.Limits.newBuilder()
-                .setColumns(source.schema().columns().size() + 1);
+                .setColumns(layout.positionOf(source.schema().columns().size()));
         ask(timestamp)
                 .forEach((column, ends) -> limits.putRanges(
-                        column.position() + 1,
+                        layout.positionOf(column.position()),
                         new ValueRange(ends.low().value(), ends.high().value()).encode()));
         return limits.build();
     }

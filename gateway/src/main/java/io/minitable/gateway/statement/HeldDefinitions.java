@@ -179,7 +179,9 @@ public final class HeldDefinitions {
         TableDescriptor source = requireNonNull(tables.get(name));
         try {
             tables.replaceAll((_, table) -> table.getHistory().getSource().equals(name)
-                    ? table.toBuilder().setSchema(HistoryColumns.of(source)).build()
+                    ? table.toBuilder()
+                            .setSchema(HistoryColumns.of(source, table))
+                            .build()
                     : table);
         } catch (MinitableException _) {
             // The history was started after the step had been checked, and cannot have those columns.

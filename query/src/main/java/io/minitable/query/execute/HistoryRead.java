@@ -10,6 +10,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TableHistory;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.HistoryLayout;
 import io.minitable.rpc.cluster.KeptTimes;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.function.Scalars;
@@ -19,6 +20,7 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -130,6 +132,12 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
         for (Scan scan : scans) {
             if (scan.isOfHistory()) {
                 KeptTimes times = timesOf(scan, catalog);
+                if (watermark < times.history().getListedSince()) {
+                    throw SqlState.TOO_STALE.error(
+                            "history \"" + scan.table().name()
+                                    + "\" no longer knows which times it had at this watermark",
+                            "Read it at a later one.");
+                }
                 spans.put(idOf(scan), times.at(watermark).without(lost.apply(idOf(scan))));
                 // One who accepts stale answers gets the times of a watermark that is stuck, in a second attempt.
                 if (watermark == Long.MAX_VALUE
@@ -140,20 +148,46 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
                 settings = scan.samplePercent() == null ? settings.atMost(times.rate()) : settings;
             }
         }
-        Relation limited = Trees.rewrite(
-                new NameTimes(
-                                scan -> requireNonNull(spans.get(idOf(scan))).times().stream()
-                                        .filter(time -> time.getRows() > 0)
-                                        .map(TableHistory.Time::getAsOf)
-                                        .toList(),
-                                query.variables())
-                        .apply(query.relation()),
-                operator -> operator instanceof Scan scan && scan.isOfHistory()
-                        ? new Relation.Filter(
-                                scan, within(scan.columns().getFirst(), requireNonNull(spans.get(idOf(scan)))))
-                        : operator);
+        var names = new NameTimes(
+                scan -> requireNonNull(spans.get(idOf(scan))).times().stream()
+                        .filter(time -> time.getRows() > 0)
+                        .map(TableHistory.Time::getAsOf)
+                        .toList(),
+                query.variables());
+        Relation named = names.apply(query.relation());
+        Relation limited = Trees.rewrite(named, operator -> {
+            if (!(operator instanceof Scan scan && scan.isOfHistory())) {
+                return operator;
+            }
+            KeptTimes.Span span = requireNonNull(spans.get(idOf(scan)));
+            boolean readsTimestamps = Trees.containsScalar(named, scan.columns().getLast()::equals);
+            return new Relation.Filter(
+                    readsTimestamps ? withSourceTimestamps(scan, span, names) : scan,
+                    within(scan.columns().getFirst(), span));
+        });
         return new HistoryRead(
                 new BoundQuery(limited, query.parameterTypes(), query.variables()), context.with(settings), spans);
+    }
+
+    /** The scan with the source's commit timestamps as its {@code _commit_ts}. Fails if a time that it may read lacks them. */
+    private static Scan withSourceTimestamps(Scan scan, KeptTimes.Span span, NameTimes times) {
+        HistoryLayout layout = HistoryLayout.of(((Table.Stored) scan.table()).schema());
+        span.times().reversed().stream()
+                .filter(time -> time.getRows() > 0 && !(time.getHasCommitTimestamps() && layout.hasTimestamps()))
+                .filter(time -> times.mayPass(scan, time.getAsOf()))
+                .findFirst()
+                .ifPresent(time -> {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                            "history \"%s\" did not keep _commit_ts at the time %s"
+                                    .formatted(scan.table().name(), Micros.toInstant(time.getAsOf())),
+                            "Times from before cluster version 0.7 lack it. Leave them out by a condition on as_of.");
+                });
+        if (!layout.hasTimestamps()) {
+            return scan;
+        }
+        List<Scalar.Variable> columns = new ArrayList<>(scan.columns());
+        Collections.swap(columns, layout.timestampPosition(), columns.size() - 1);
+        return new Scan(scan.table(), columns, scan.samplePercent());
     }
 
     <T> T apply(BiFunction<BoundQuery, QueryContext, T> step) {
@@ -163,10 +197,12 @@ public record HistoryRead(BoundQuery query, QueryContext context, Map<Long, Kept
     private boolean holdsAt(long watermark, Catalog catalog, Map<Long, Set<Long>> lost) {
         return spans.entrySet().stream()
                 .allMatch(span -> catalog.table(span.getKey()).stream()
-                        .allMatch(table -> KeptTimes.of(table)
-                                .at(watermark)
-                                .without(requireNonNull(lost.get(table.id())))
-                                .equals(span.getValue())));
+                        .allMatch(table ->
+                                watermark >= table.descriptor().getHistory().getListedSince()
+                                        && KeptTimes.of(table)
+                                                .at(watermark)
+                                                .without(requireNonNull(lost.get(table.id())))
+                                                .equals(span.getValue())));
     }
 
     private static Scalar within(Scalar asOf, KeptTimes.Span span) {

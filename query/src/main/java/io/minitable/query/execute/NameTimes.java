@@ -69,6 +69,13 @@ final class NameTimes {
         return named.equals(pushed) ? folded : named;
     }
 
+    /** After {@link #apply}, whether the scan's own filter may let rows of this time pass. */
+    boolean mayPass(Scan history, long asOf) {
+        List<@Nullable Object[]> times = passing.get(history.columns().getFirst());
+        return times == null
+                || times.stream().anyMatch(time -> Micros.toInstant(asOf).equals(time[0]));
+    }
+
     /** The value of a subquery for the first or the last time that meets a condition of its own. */
     private Scalar withExtremeTime(Scalar scalar) {
         if (!(scalar instanceof Scalar.Subquery subquery

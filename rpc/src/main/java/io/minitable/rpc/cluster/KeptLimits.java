@@ -46,11 +46,13 @@ public record KeptLimits(Catalog.Table history) {
     /** The sets to store once a time with these limits is kept. */
     public List<Limits> with(Limits added, long asOf) {
         TableHistory record = history.descriptor().getHistory();
-        long oldest = KeptTimes.of(history).at(Long.MAX_VALUE).first();
+        long oldest = record.getTimesCount() == 0 ? 0 : record.getTimes(0).getAsOf();
         List<Limits> sets = new ArrayList<>(record.getLimitsList());
         sets.removeIf(limits -> limits.getLastAsOf() < oldest);
         Limits.Builder next = added.toBuilder().setFirstAsOf(asOf).setLastAsOf(asOf);
-        if (!sets.isEmpty() && asOf - sets.getLast().getFirstAsOf() < record.getKeepMicros() / PARTS) {
+        if (!sets.isEmpty()
+                && asOf > sets.getLast().getLastAsOf()
+                && asOf - sets.getLast().getFirstAsOf() < record.getKeepMicros() / PARTS) {
             Limits earlier = sets.removeLast();
             next.setFirstAsOf(earlier.getFirstAsOf()).clearRanges();
             for (int position : added.getRangesMap().keySet()) {

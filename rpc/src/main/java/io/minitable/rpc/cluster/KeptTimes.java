@@ -1,5 +1,7 @@
 package io.minitable.rpc.cluster;
 
+import io.minitable.core.ClusterVersion;
+import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
@@ -9,6 +11,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.TableHistory;
 import io.minitable.protocol.TableHistory.Time;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +19,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -23,7 +28,8 @@ import java.util.stream.LongStream;
  *
  * <p>A history is an ordinary table whose key is {@code as_of} and then its source's key. A time's rows are written one batch after
  * another, so the table holds parts of times too. Only the record tells which are whole. A copy is named there before it writes a row,
- * and times only rise, so every row belongs to a time that is kept, is being copied, or can never be kept again.
+ * and never gets the date of an earlier one, so every row belongs to a time that is kept, is being copied, or can never be kept again.
+ * Dates rise, unless a wrong one has been put right.
  */
 public record KeptTimes(TableHistory history) {
     /** The history's first column. The source's follow it, in their order. */
@@ -31,6 +37,9 @@ public record KeptTimes(TableHistory history) {
 
     /** Each takes about 35 bytes of the catalog, which travels whole to every node. */
     public static final int MAX_TIMES = 10_000;
+
+    /** Dates that differ by less are both taken to be right. */
+    public static final long DATE_SLACK_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     /** The times between two others, which are not included. */
     public record Gap(long after, long before) {}
@@ -85,9 +94,27 @@ public record KeptTimes(TableHistory history) {
                 "It follows its table. minitable.keep_history and minitable.stop_history change it.");
     }
 
+    /** Detaches a history from its source. */
+    public static TableHistory.Builder stop(TableHistory.Builder history, ClusterVersion version) {
+        if (!history.getSource().isEmpty() && Gate.HISTORY_RECORDS.isOpenAt(version)) {
+            history.setFormerSource(history.getSource());
+        }
+        return history.clearSource();
+    }
+
+    /** The watermark at which the source had a time's rows. */
+    public static long watermarkOf(Time time) {
+        return time.getWatermark() == 0 ? time.getAsOf() : time.getWatermark();
+    }
+
     /** The start of the keys of a time's rows. */
     public static Key prefixOf(long asOf) {
         return Key.of(Micros.toInstant(asOf));
+    }
+
+    /** What follows the time in a row's key. */
+    public static Key sourceKeyOf(Key key) {
+        return Key.from(key.toByteString().substring(key.column(0).bytes().length));
     }
 
     public Rate rate() {
@@ -119,6 +146,43 @@ public record KeptTimes(TableHistory history) {
                         : history.getTimesList().getLast().getAsOf());
     }
 
+    /** The time that is being copied, or else was kept last, or 0. It is the {@link #latest} unless a date has been put right. */
+    public long lastBegun() {
+        return history.hasCopy() ? history.getCopy().getAsOf() : lastKept();
+    }
+
+    private long lastKept() {
+        return history.getTimesList().stream()
+                .max(Comparator.comparingLong(Time::getKeptAt).thenComparingLong(Time::getAsOf))
+                .map(Time::getAsOf)
+                .orElse(0L);
+    }
+
+    /** Whether it has gone by a later date than this, which was then wrong. */
+    public boolean isAheadOf(long date) {
+        return Math.max(latest(), history.getDueAt() - history.getEveryMicros()) > date + DATE_SLACK_MICROS;
+    }
+
+    public boolean isDue(long date) {
+        return !isStopped()
+                && (date >= history.getDueAt()
+                        || (isAheadOf(date) && !keptPeriods().contains(periodOf(date))));
+    }
+
+    /** The start of the first period after this date's that has no time. */
+    public long freePeriodAfter(long date) {
+        Set<Long> kept = keptPeriods();
+        long period = periodOf(date) + history.getEveryMicros();
+        while (kept.contains(period)) {
+            period += history.getEveryMicros();
+        }
+        return period;
+    }
+
+    private Set<Long> keptPeriods() {
+        return times().stream().map(time -> periodOf(time.getAsOf())).collect(Collectors.toSet());
+    }
+
     /** The rows that a read at this watermark counts. They are whole there, unless its tablets have lost writes. Later changes leave it equal. */
     public Span at(long watermark) {
         List<Time> seen = history.getTimesList().stream()
@@ -145,14 +209,22 @@ public record KeptTimes(TableHistory history) {
      */
     public List<KeyRange> deadKeys() {
         List<Time> times = times();
-        long firstLive = times.isEmpty() ? latest() : times.getFirst().getAsOf();
+        long present = lastBegun();
+        long firstLive =
+                times.isEmpty() ? present : Math.min(present, times.getFirst().getAsOf());
         List<Gap> gaps = new ArrayList<>(gapsAmong(times));
-        if (!times.isEmpty() && history.getCopy().getFollowsAbandoned()) {
-            gaps.add(new Gap(times.getLast().getAsOf(), history.getCopy().getAsOf()));
+        if (history.getCopy().getFollowsAbandoned()) {
+            times.reversed().stream()
+                    .filter(time -> time.getAsOf() < present)
+                    .findFirst()
+                    .ifPresent(before -> gaps.add(new Gap(before.getAsOf(), present)));
         }
         List<KeyRange> dead = new ArrayList<>(List.of(new KeyRange(Key.EMPTY, prefixOf(firstLive))));
-        gaps.forEach(gap ->
-                KeyRange.between(prefixOf(gap.after + 1), prefixOf(gap.before)).ifPresent(dead::add));
+        // Later copies go into a gap that lies ahead.
+        gaps.stream()
+                .filter(gap -> gap.before <= present)
+                .forEach(gap -> KeyRange.between(prefixOf(gap.after + 1), prefixOf(gap.before))
+                        .ifPresent(dead::add));
         return dead;
     }
 
@@ -173,7 +245,7 @@ public record KeptTimes(TableHistory history) {
     /** How many of the oldest {@link #times} are to expire. Age alone would let one leap of the clock, or a long outage, erase all. */
     public int expiredCount() {
         List<Time> times = times();
-        long newest = times.isEmpty() ? 0 : periodOf(times.getLast().getAsOf());
+        long newest = periodOf(lastKept());
         return (int) times.stream()
                 .limit(Math.max(0, times.size() - periodsKept()))
                 .filter(time -> periodOf(time.getAsOf()) + history.getEveryMicros() + history.getKeepMicros() <= newest)

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.Column;
 import io.minitable.sql.bind.Collations.Derived;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -42,10 +43,10 @@ record Output(Relation relation, List<Named> columns) {
         if (relation instanceof Relation.Scan scan && scan.table() instanceof Table.Stored table) {
             for (int position : table.schema().liveColumns()) {
                 Variable each = variables.get(position);
-                columns.add(new Named(
-                        each.name(),
-                        each,
-                        table.schema().columns().get(position).hidden()));
+                Column column = table.schema().columns().get(position);
+                if (!column.equals(Column.SOURCE_COMMIT_TIMESTAMP)) {
+                    columns.add(new Named(each.name(), each, column.hidden()));
+                }
             }
             columns.add(new Named(variables.getLast().name(), variables.getLast(), true));
         } else {
