@@ -6,9 +6,9 @@
 
 **Cause.** `SplitAtPartitions` applied `CountValues` to its own result, which has the same aggregate on top. And no step of planning looked for a cancel.
 
-**Fix.** `CountValues` is applied once. The walks of trees, which every rewrite uses, check for a cancel every 4,096 steps (`Interrupts`). That is
-on only while a statement is bound or a query runs, so it cannot interrupt what follows a commit.
+**Fix.** `CountValues` is applied once. The binder, and the walks of trees, which every rewrite uses, check for a cancel every 4,096 steps (`Interrupts`). That is
+on only while a statement is bound or a query runs, so it cannot interrupt what follows a commit. Parsing is not interrupted.
 
 **Cost.** A counter in each step of a walk, not measured.
 
-**Test.** `ExchangeTest.anAggregateOfValuesThatIsLeftOnTopOfTheirCountsIsPlannedOnce`, `PreparerTest.planningStopsWhenItsStatementIsCancelled`.
+**Test.** `ExchangeTest.anAggregateOfValuesThatIsLeftOnTopOfTheirCountsIsPlannedOnce`, `PreparerTest.planningStopsWhenItsStatementIsCancelled`, `BinderTest.bindingStopsWhenItsStatementIsCancelled`.

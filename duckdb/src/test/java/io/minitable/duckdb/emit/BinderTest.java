@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.tree.Interrupts;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -49,6 +51,18 @@ class BinderTest {
                 "insert into t (name, id) values ($1, $2) on conflict (id) do update set price = t.price + $3 returning $4",
                 Parameters.toDescribe(List.of(PgType.UNKNOWN, PgType.INT8)));
         assertThat(write.parameterTypes()).containsExactly(PgType.VARCHAR, PgType.INT8, PgType.NUMERIC, PgType.TEXT);
+    }
+
+    @Test
+    void bindingStopsWhenItsStatementIsCancelled() {
+        String sql = "insert into t (id) values (0)" + ", (0)".repeat(10_000);
+        MinitableException reason = SqlState.QUERY_CANCELED.error("too late");
+        Runnable cancelled = () -> {
+            throw reason;
+        };
+
+        assertThatThrownBy(() -> Interrupts.checking(cancelled, () -> OneTable.write(sql, Parameters.NONE)))
+                .isSameAs(reason);
     }
 
     @Test

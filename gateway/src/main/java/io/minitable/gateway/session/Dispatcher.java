@@ -24,6 +24,7 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.tree.Interrupts;
 import io.minitable.types.value.PgType;
 import java.time.Clock;
 import java.time.Duration;
@@ -225,6 +226,10 @@ final class Dispatcher {
         if (binding != null && binding.holdsFor(statement, context.namespace())) {
             return Queries.plan(binding.bound(), context);
         }
+        return Interrupts.checking(context.cancellation()::check, () -> bind(statement, parameters, context));
+    }
+
+    private Plan bind(Statement statement, Parameters parameters, StatementContext context) {
         return switch (statement) {
             case Query query -> Queries.plan(query, parameters, context);
             case Statement.Explain explain -> Queries.explain(explain, parameters, context);

@@ -3,6 +3,7 @@ package io.minitable.sql.bind;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.syntax.Nesting;
+import io.minitable.sql.tree.Interrupts;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.util.IdentityHashMap;
@@ -39,6 +40,7 @@ final class Budget {
     }
 
     void spend(int count) {
+        Interrupts.step();
         steps += count;
         if (steps > MAX_STEPS) {
             throw tooComplex(MAX_STEPS + " expressions and columns");

@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a statement's timeout or cancel stop its planning. Every rewrite walks trees, so the walks check for it, and no rewrite has to.
+ * Lets a statement's timeout or cancel stop its planning. Every rewrite walks trees, so the binder and the walks check for it, and no rewrite has to.
  */
 public final class Interrupts {
     /** A few milliseconds of planning. What cleans up after a failed check takes fewer steps, and so is not interrupted itself. */
@@ -24,7 +24,8 @@ public final class Interrupts {
         return ScopedValue.where(CURRENT, new Interrupts(check)).call(work::get);
     }
 
-    static void step() {
+    /** Counts a little work. */
+    public static void step() {
         if (CURRENT.isBound()) {
             Interrupts current = CURRENT.get();
             if (++current.steps % STEPS_BETWEEN_CHECKS == 0) {
