@@ -190,4 +190,20 @@ class QueryFaultsTest {
             assertThat(analyst.number("SELECT count(*) FROM wide")).isZero();
         }
     }
+
+    @Test
+    void aLimitAllowsOnlyAScanThatReallyStopsEarly() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE paged (id int PRIMARY KEY) WITH (tablet_splits = '{1,2,3,4,5,6,7,8,9,10,11,12,13}')",
+                "INSERT INTO paged SELECT generate_series(-3000, 1000)");
+        try (Analyst analyst = new Analyst(cluster, 0)) {
+            for (String deep : List.of(
+                    "SELECT count(*) FROM (SELECT * FROM paged LIMIT 1000000000000) every_row",
+                    "SELECT id FROM paged ORDER BY id OFFSET 4000 LIMIT 1")) {
+                analyst.assertFails(deep, "54000", "minitable.allow_large_scans");
+            }
+            assertThat(analyst.number("SELECT id FROM paged ORDER BY id OFFSET 3005 LIMIT 1"))
+                    .isEqualTo(5);
+        }
+    }
 }

@@ -27,9 +27,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,11 +132,12 @@ final class SourceRows {
 
     /** The rows of a snapshot's pieces. */
     Feed fetch(Read.Rows read, List<Snapshot.Piece> pieces, boolean allowLargeScans, Cancellation cancellation) {
-        boolean mayScanAll = allowLargeScans || read.isPoints() || read.mustBeSmall() || read.limit() != Long.MAX_VALUE;
-        int tablets = pieces.size() - read.ranges().size() + 1;
+        boolean mayScanAll = allowLargeScans || read.isPoints() || read.mustBeSmall();
+        // A read with a limit may stop early, so it answers only for the pieces that it has come to.
+        var reached = new AtomicInteger(read.limit() == Long.MAX_VALUE ? pieces.size() : 0);
         Feed all = read.isPoints()
                 ? new FanOut(lookups(read, pieces), LOOKUPS_AT_ONCE, LOOKUPS_AT_ONCE, cancellation)
-                : new FanOut(scans(read, pieces), 1, SCANS_AT_ONCE, cancellation);
+                : new FanOut(scans(read, pieces, reached), 1, SCANS_AT_ONCE, cancellation);
         return new Feed() {
             private long rowCount;
 
@@ -144,7 +147,7 @@ final class SourceRows {
                 rowCount += chunk == null ? 0 : chunk.rowCount();
                 checkSmall(read, rowCount);
                 if (rowCount >= GUARDED_ROWS) {
-                    guard.check(read.table(), tablets, mayScanAll, cancellation);
+                    guard.check(read.table(), reached.get() - read.ranges().size() + 1, mayScanAll, cancellation);
                 }
                 return chunk;
             }
@@ -199,9 +202,11 @@ final class SourceRows {
         return some.apply(points.subList(0, half)).then(() -> some.apply(points.subList(half, points.size())));
     }
 
-    private List<Function<Cancellation, Feed>> scans(Read.Rows read, List<Snapshot.Piece> pieces) {
-        return pieces.stream()
-                .<Function<Cancellation, Feed>>map(piece -> stop -> new Pages(read, piece, stop))
+    private List<Function<Cancellation, Feed>> scans(
+            Read.Rows read, List<Snapshot.Piece> pieces, AtomicInteger reached) {
+        return IntStream.range(0, pieces.size())
+                .<Function<Cancellation, Feed>>mapToObj(index -> stop ->
+                        new Pages(read, pieces.get(index), () -> reached.accumulateAndGet(index + 1, Math::max), stop))
                 .toList();
     }
 
@@ -212,13 +217,15 @@ final class SourceRows {
     private final class Pages implements Feed {
         private final Read.Rows read;
         private final Snapshot.Piece piece;
+        private final Runnable onRead;
         private final Cancellation cancellation;
         private @Nullable CompletableFuture<Page> pending;
         private Feed current = () -> null;
         private long rowCount;
 
-        Pages(Read.Rows read, Snapshot.Piece piece, Cancellation cancellation) {
+        Pages(Read.Rows read, Snapshot.Piece piece, Runnable onRead, Cancellation cancellation) {
             this.read = read;
+            this.onRead = onRead;
             this.piece = piece;
             this.cancellation = cancellation;
             this.pending =
@@ -227,6 +234,7 @@ final class SourceRows {
 
         @Override
         public @Nullable Chunk next() {
+            onRead.run();
             Chunk chunk = current.next();
             if (chunk != null || pending == null) {
                 return chunk;
