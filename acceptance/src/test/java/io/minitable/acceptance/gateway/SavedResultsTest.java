@@ -149,6 +149,23 @@ class SavedResultsTest {
     }
 
     @Test
+    void anOwnerTakesNoColumnFromAnAdminsHistory() throws SQLException {
+        try (var bob = new User("bob", 0)) {
+            cluster.execute("GRANT CREATE ON SCHEMA public TO bob");
+            bob.runs("CREATE TABLE spend (id int PRIMARY KEY, amount int, note text) WITH (unsampled = 'note')");
+            cluster.execute("CALL minitable.keep_history('spend', '50%')");
+
+            bob.isRefused(
+                    "42501",
+                    "ALTER TABLE spend SET (unsampled = 'amount, note')",
+                    "ALTER TABLE spend DROP amount CASCADE",
+                    "BEGIN; TRUNCATE spend; ALTER TABLE spend SET (unsampled = 'amount'); COMMIT");
+            bob.runs("ALTER TABLE spend ADD extra int", "ALTER TABLE spend RESET (unsampled)");
+        }
+        cluster.execute("DROP TABLE spend CASCADE");
+    }
+
+    @Test
     void aTemporaryTableIsItsConnectionsAlone() throws IOException, SQLException {
         try (var cy = new User("cy", 0);
                 var twin = new User("cy", 0);

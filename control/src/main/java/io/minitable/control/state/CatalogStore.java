@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.RecentChanges;
 import io.minitable.protocol.ScheduleChange;
 import io.minitable.protocol.Skipped;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The replicated catalog, and the counter that all ids come from. */
 final class CatalogStore implements CatalogEditor {
@@ -258,22 +260,30 @@ final class CatalogStore implements CatalogEditor {
         requireRoomIn(table, stored.build());
     }
 
-    /** Any user may make temporary tables, so those of each must leave most of the free room to others. */
     void requireRoomIn(TableDescriptor table, MessageLite addition) {
+        requireRoomIn(table.getName(), table.getOwner(), addition);
+    }
+
+    /** Any user may make temporary tables and views, so those of each must leave most of the free room to others. */
+    void requireRoomIn(String relation, Owner owner, MessageLite addition) {
         requireRoomFor(addition, 0);
-        if (!TemporaryName.is(table.getName()) || replaysOldCommand()) {
+        if (!TemporaryName.is(relation) || replaysOldCommand()) {
             return;
         }
-        int ownBytes = catalog.state().getTablesList().stream()
-                .filter(other ->
-                        TemporaryName.is(other.getName()) && other.getOwner().equals(table.getOwner()))
-                .mapToInt(TableDescriptor::getSerializedSize)
+        int ownBytes = Stream.<MessageLite>concat(
+                        catalog.state().getTablesList().stream()
+                                .filter(table -> TemporaryName.is(table.getName())
+                                        && table.getOwner().equals(owner)),
+                        catalog.state().getViewsList().stream()
+                                .filter(view -> TemporaryName.is(view.getName())
+                                        && view.getOwner().equals(owner)))
+                .mapToInt(MessageLite::getSerializedSize)
                 .sum();
         long freeBytes = (long) MAX_CATALOG_BYTES - rules.sizeOf(catalog.state()) - addition.getSerializedSize();
         if (ownBytes + addition.getSerializedSize() > freeBytes / FREE_BYTES_FOR_A_TEMPORARY_ONE) {
             throw SqlState.LIMIT_EXCEEDED.error(
-                    "the definitions of this user's temporary tables would exceed their share of the catalog",
-                    "Drop some, in any session, or give them fewer columns and shorter defaults.");
+                    "the definitions of this user's temporary tables and views would exceed their share of the catalog",
+                    "Drop some, in any session, or give them fewer columns and shorter texts.");
         }
     }
 

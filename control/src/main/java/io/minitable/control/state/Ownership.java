@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.CatalogChange;
@@ -7,6 +8,7 @@ import io.minitable.protocol.DropViews;
 import io.minitable.protocol.Issuer;
 import io.minitable.protocol.Owner;
 import io.minitable.protocol.Rename;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -59,7 +61,12 @@ public record Ownership(Catalog catalog, Owner user) {
     }
 
     void require(CatalogChange change) {
-        catalog.table(change.getSuccessorId()).ifPresent(successor -> requireOwned(successor.name()));
+        catalog.table(change.getSuccessorId()).ifPresent(successor -> {
+            requireOwned(successor.name());
+            catalog.table(successor.descriptor().getSucceedsId())
+                    .ifPresent(old ->
+                            requireOwnedHistory(old, successor.descriptor().getSchema()));
+        });
         switch (change.getChangeCase()) {
             case CREATE_TABLE -> requireMayCreate(change.getCreateTable().getName());
             case DROP_TABLE -> requireOwned(change.getDropTable());
@@ -73,9 +80,7 @@ public record Ownership(Catalog catalog, Owner user) {
             case ALTER_TABLE -> {
                 AlterTable alter = change.getAlterTable();
                 requireOwned(alter.getTable());
-                if (alter.getCascadingColumnsCount() > 0) {
-                    catalog.historyOf(alter.getTable()).ifPresent(history -> requireOwned(history.name()));
-                }
+                catalog.table(alter.getTable()).ifPresent(table -> requireOwnedHistory(table, alter.getAfter()));
                 alter.getCascadingColumnsList()
                         .forEach(column ->
                                 requireOwnedWithReaders(catalog.views().readersOf(alter.getTable(), column)));
@@ -94,6 +99,19 @@ public record Ownership(Catalog catalog, Owner user) {
                 requireOwnedWithReaders(drop.getCascade() ? drop.getNamesList() : List.of());
             }
             default -> throw SqlState.INSUFFICIENT_PRIVILEGE.error("permission denied: the change needs an admin");
+        }
+    }
+
+    /** A history loses, for all its times, each column that its source drops or leaves out of its samples. */
+    private void requireOwnedHistory(Catalog.Table source, SchemaDescriptor after) {
+        boolean losesColumn = Streams.zip(
+                        source.descriptor().getSchema().getColumnsList().stream(),
+                        after.getColumnsList().stream(),
+                        (old, next) -> !old.getDropped()
+                                && (next.getDropped() || (next.getUnsampled() && !old.getUnsampled())))
+                .anyMatch(isLost -> isLost);
+        if (losesColumn) {
+            catalog.historyOf(source.name()).ifPresent(history -> requireOwned(history.name()));
         }
     }
 

@@ -12,6 +12,9 @@ import java.util.TreeMap;
 public final class RoleChanges {
     private static final int MAX_SETTINGS = 32;
 
+    /** A setting of up to so many characters, with its name, needs no room. Every limit is shorter. */
+    private static final int SHORT_SETTING = 64;
+
     private final CatalogStore store;
 
     RoleChanges(CatalogStore store) {
@@ -44,7 +47,7 @@ public final class RoleChanges {
         put(role);
     }
 
-    /** A full catalog does not stand in the way of taking a right away, or of a new password. */
+    /** A full catalog stands in the way only of long settings, and so never of limiting a user. All else in a role has a small bound. */
     void edit(EditRole edit) {
         SqlRole before = edit.hasIfAbsent()
                 ? roles().getOrDefault(edit.getName(), edit.getIfAbsent())
@@ -53,7 +56,11 @@ public final class RoleChanges {
         if (after.getSettingsCount() > MAX_SETTINGS) {
             throw SqlState.LIMIT_EXCEEDED.error("a role can hold at most " + MAX_SETTINGS + " settings");
         }
-        if (after.getSerializedSize() > before.getSerializedSize()) {
+        boolean mayBeLong = store.replaysOldCommand()
+                || edit.getSettingsMap().entrySet().stream()
+                        .anyMatch(setting ->
+                                setting.getKey().length() + setting.getValue().length() > SHORT_SETTING);
+        if (mayBeLong && after.getSerializedSize() > before.getSerializedSize()) {
             store.requireRoomFor(after);
         }
         put(after);

@@ -45,7 +45,7 @@ final class ViewChanges {
                 throw new SqlState("42P17").error("view \"" + view.getName() + "\" would read itself");
             }
         }
-        store.requireRoomFor(view);
+        store.requireRoomIn(view.getName(), maker.orElse(Owner.getDefaultInstance()), view);
         List<ViewDescriptor> all = new ArrayList<>(views().all());
         old.ifPresent(all::remove);
         ViewDescriptor.Builder made = new NameStarts(store)
