@@ -16,8 +16,8 @@ public final class SettingChecks {
 
     /** What nodes read only as they start. The list serves to tell these from typing mistakes. */
     private static final Set<String> READ_AT_START = Set.of("""
-            backup.locations backup.s3.credentials_file backup.s3.endpoint backup.s3.path_style backup.s3.region
-            controller.force_recovery controller.tablet_replicas controller.team_servers gateway.admin_password_file
+            backup.locations backup.s3.credentials_file backup.s3.endpoint backup.s3.path_style backup.s3.proxy
+            backup.s3.region controller.force_recovery controller.tablet_replicas controller.team_servers gateway.admin_password_file
             gateway.backup_part_bytes gateway.dimension_rows gateway.final_step_memory gateway.join_memory
             gateway.plan_memory gateway.query_memory gateway.query_threads gateway.sample_queries_at_once
             gateway.spool_memory gateway.sql_port gateway.standing_memory gateway.two_round_rows node.certs node.host

@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import com.google.common.base.CharMatcher;
 import io.minitable.core.SqlState;
 import java.net.URI;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
@@ -27,8 +29,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Makes a client that contacts only the endpoint that the operator has named. Left to itself, the SDK would ask the
- * instance's metadata address for a region and for credentials, and take Amazon for the endpoint.
+ * Makes a client that contacts only the endpoint, or the proxy, that the operator has named. Left to itself, the SDK would ask the
+ * instance's metadata address for a region and for credentials, take Amazon for the endpoint, and use the environment's proxy.
  */
 final class S3Clients {
     private static final Pattern ENDPOINT = Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?");
@@ -71,7 +73,19 @@ final class S3Clients {
                                 .retryOnException(S3Clients::mayPass)
                                 .build()))
                 // The JDK's URL connection cannot be aborted while it writes, so its attempts would never time out.
-                .httpClientBuilder(Apache5HttpClient.builder())
+                .httpClientBuilder(Apache5HttpClient.builder().proxyConfiguration(proxy(settings.proxy())))
+                .build();
+    }
+
+    private static ProxyConfiguration proxy(String address) {
+        ProxyConfiguration.Builder proxy =
+                ProxyConfiguration.builder().useEnvironmentVariableValues(false).useSystemPropertyValues(false);
+        if (address.isEmpty()) {
+            return proxy.build();
+        } else if (!ENDPOINT.matcher(address).matches()) {
+            throw SqlState.CONFIGURATION_ERROR.error("backup.s3.proxy must have the form http://host:port");
+        }
+        return proxy.endpoint(URI.create(CharMatcher.is('/').trimTrailingFrom(address)))
                 .build();
     }
 

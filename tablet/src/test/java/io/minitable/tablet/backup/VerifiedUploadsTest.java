@@ -9,6 +9,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupPart;
 import io.minitable.tablet.backup.MockS3.Fault;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -58,11 +59,37 @@ class VerifiedUploadsTest {
     @BeforeEach
     void beginABackup() throws IOException {
         store = new MockS3();
-        Path credentials = Files.writeString(
+        Files.writeString(
                 folder.resolve("credentials"), "[default]\naws_access_key_id = id\naws_secret_access_key = key\n");
-        client = S3Clients.create(new S3Settings(store.endpoint(), "test-1", credentials.toString(), true));
+        client = clientThrough("");
         files = filesWithin(S3Archive.TIME_A_MEGABYTE);
         files.begin();
+    }
+
+    private S3Client clientThrough(String proxy) {
+        return S3Clients.create(new S3Settings(
+                store.endpoint(), proxy, "test-1", folder.resolve("credentials").toString(), true));
+    }
+
+    @Test
+    void onlyTheSettingSendsRequestsThroughAProxy() throws IOException {
+        S3Path path = S3Path.parse("s3://bucket/nightly").orElseThrow();
+        try (var proxy = new MockS3()) {
+            System.setProperty("http.proxyHost", "127.0.0.1");
+            System.setProperty(
+                    "http.proxyPort", "" + URI.create(proxy.endpoint()).getPort());
+            try (S3Client direct = clientThrough("");
+                    S3Client proxied = clientThrough(proxy.endpoint())) {
+                new S3Archive(direct, path, S3Archive.TIME_A_MEGABYTE).create("direct", ByteString.copyFromUtf8("a"));
+                new S3Archive(proxied, path, S3Archive.TIME_A_MEGABYTE).create("proxied", ByteString.copyFromUtf8("b"));
+            } finally {
+                System.clearProperty("http.proxyHost");
+                System.clearProperty("http.proxyPort");
+            }
+
+            assertThat(store.objects).containsKey("/bucket/nightly/direct");
+            assertThat(proxy.objects).containsOnlyKeys("/bucket/nightly/proxied");
+        }
     }
 
     private BackupFiles filesWithin(Duration timeAMegabyte) {
