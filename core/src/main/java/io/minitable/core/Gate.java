@@ -14,6 +14,9 @@ public enum Gate {
     /** Views have a start, a rename ends its old name at the tablets, and a block names the views that it means. */
     NAME_INTERVALS(7),
 
+    /** Gateways tell each other their users' ids, and what those keep in temporary tables. */
+    USERS_BY_ID(7),
+
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6),
 

@@ -65,7 +65,7 @@ public final class GatewayRole implements Role {
         client.useTabletsOnlyWhile(
                 () -> !cluster.isDraining() || cluster.catalogVouchedFor().isDone());
         Gateways gateways = new Gateways(environment, cluster);
-        OpenSessions open = new OpenSessions(environment, gateways);
+        OpenSessions open = new OpenSessions(environment, cluster, gateways);
         RecentHistograms.serve(environment);
         Controllers controllers = new Controllers(environment, cluster);
         ClusterQueryRunner queries = new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill"));

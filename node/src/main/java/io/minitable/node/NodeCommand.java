@@ -89,6 +89,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        System.setErr(new EscapingLog(System.err));
         HeapPages.prepareInBackground();
         Node node = start();
         if (roles.contains(RoleName.SAMPLE) || roles.contains(RoleName.GATEWAY)) {

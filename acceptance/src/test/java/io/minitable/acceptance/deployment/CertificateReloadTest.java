@@ -33,6 +33,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,44 @@ class CertificateReloadTest {
         }
     }
 
+    @Test
+    void aLimitedUserHasTheConsoleAndCannotTakeItFromOthers() throws Exception {
+        Path trusted = startServing();
+        try (Connection admin = connect(trusted);
+                var statement = admin.createStatement();
+                HttpClient browser = browser(trusted)) {
+            statement.execute("CREATE USER ada PASSWORD 'sesame'");
+            statement.execute("ALTER ROLE ada SET minitable.sample = '1%'");
+            String panels = "SELECT query FROM minitable.panels";
+            assertThat(ask(browser, "ada", panels).join().statusCode()).isEqualTo(200);
+
+            var sleeps = Stream.generate(() -> ask(browser, "ada", "SELECT pg_sleep(600)"))
+                    .limit(40)
+                    .toList();
+            String sleeping = "SELECT pid FROM pg_stat_activity WHERE usename = 'ada' AND query LIKE '%pg_sleep%'";
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> TestCluster.query(admin, sleeping).size() >= 4);
+
+            try {
+                assertThat(ask(browser, "minitable", panels))
+                        .succeedsWithin(Duration.ofMinutes(1))
+                        .returns(200, HttpResponse::statusCode);
+            } finally {
+                statement.execute("DROP USER ada");
+            }
+            assertThat(sleeps).allMatch(sleep -> sleep.join().statusCode() != 200);
+        }
+    }
+
+    private CompletableFuture<HttpResponse<String>> ask(HttpClient browser, String user, String sql) {
+        return browser.sendAsync(
+                request(user, "/api/query")
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString("{\"sql\": \"" + sql + "\"}"))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
     /** Gives a copy of the certificates that the node began with. */
     private Path startServing() throws Exception {
         gateway = SecureGateway.start(folder, "sesame");
@@ -216,16 +256,20 @@ class CertificateReloadTest {
     }
 
     private HttpResponse<String> get(Path trusted, String path) throws IOException, InterruptedException {
-        String login =
-                Base64.getEncoder().encodeToString(("user" + users + ":sesame").getBytes(StandardCharsets.UTF_8));
-        try (HttpClient browser = HttpClient.newBuilder()
-                .sslContext(new Credentials(trusted).forHttpsClient())
-                .build()) {
-            return browser.send(
-                    HttpRequest.newBuilder(URI.create("https://" + gateway.httpsAddress() + path))
-                            .header("Authorization", "Basic " + login)
-                            .build(),
-                    HttpResponse.BodyHandlers.ofString());
+        try (HttpClient browser = browser(trusted)) {
+            return browser.send(request("user" + users, path).build(), HttpResponse.BodyHandlers.ofString());
         }
+    }
+
+    private static HttpClient browser(Path trusted) throws IOException {
+        return HttpClient.newBuilder()
+                .sslContext(new Credentials(trusted).forHttpsClient())
+                .build();
+    }
+
+    private HttpRequest.Builder request(String user, String path) {
+        String login = Base64.getEncoder().encodeToString((user + ":sesame").getBytes(StandardCharsets.UTF_8));
+        return HttpRequest.newBuilder(URI.create("https://" + gateway.httpsAddress() + path))
+                .header("Authorization", "Basic " + login);
     }
 }

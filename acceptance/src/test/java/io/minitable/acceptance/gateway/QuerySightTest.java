@@ -1,9 +1,12 @@
 package io.minitable.acceptance.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -144,5 +147,38 @@ class QuerySightTest {
 
     private static double count(LocalNode gateway, String histogram) {
         return TestCluster.metric(gateway, "minitable_gateway_" + histogram + "_seconds_bucket");
+    }
+
+    @Test
+    void aTablesNameStaysTextInTheLogs() throws SQLException {
+        String name = "\"seen\nforged\u001b[31m\"";
+        cluster.execute(
+                "CREATE TABLE " + name + " (id text PRIMARY KEY)",
+                "CALL minitable.create_sample('" + name + "', '1%', wait => true)",
+                "CALL minitable.split_shard('" + name + "', 'm')",
+                "DROP TABLE " + name);
+
+        assertThat(cluster.nodes(RoleName.CONTROLLER))
+                .extracting(node -> contentOf(node.logFile().toFile(), UTF_8))
+                .noneMatch(log -> log.contains("\nforged") || log.contains("\u001b"))
+                .anyMatch(log -> log.contains("seen\\u000aforged\\u001b[31m"));
+    }
+
+    @Test
+    void aNewUserSeesAndStopsNothingOfADroppedOneOfItsName() throws SQLException {
+        String url = "jdbc:postgresql://127.0.0.1:" + cluster.sqlPort() + "/minitable@100pct";
+        cluster.execute("CREATE ROLE seen_kim");
+        try (var old = new Sql(DriverManager.getConnection(url, "seen_kim", ""))) {
+            String pid = old.rows("SELECT pg_backend_pid()");
+            old.run("SELECT count(*), 'private' FROM seen");
+            cluster.execute("DROP ROLE seen_kim", "CREATE ROLE seen_kim CONNECTION LIMIT 1");
+
+            try (var namesake = new Sql(DriverManager.getConnection(url, "seen_kim", ""))) {
+                assertThat(namesake.rows("SELECT query FROM minitable.panels")).isEmpty();
+                assertThat(namesake.rows("SELECT query FROM pg_stat_activity WHERE pid = " + pid))
+                        .isEqualTo("<insufficient privilege>");
+                namesake.refuses("42501", "SELECT pg_terminate_backend(" + pid + ")");
+            }
+        }
     }
 }

@@ -26,7 +26,7 @@ final class SessionTables {
           backend_type text=client backend, wait_event_type text, wait_event text""",
                     view -> Rows.map(
                             view.services().sessions().everywhere("", view.session(), view.cancellation()),
-                            session -> activity(session, view.session().controls(session.getUser())))),
+                            session -> activity(session, view.session().controls(session)))),
             SystemTable.of(
                     Schema.MINITABLE.sqlName(),
                     "slow_statements",
@@ -34,8 +34,7 @@ final class SessionTables {
           query_start timestamptz, duration_ms float8, sqlstate text, query text, usename name, datname name,
           application_name text, gateway text, pid int4""",
                     view -> view.services().slowStatements().everywhere(view.session(), view.cancellation()).stream()
-                            .filter(slow ->
-                                    view.session().controls(slow.getSession().getUser()))
+                            .filter(slow -> view.session().controls(slow.getSession()))
                             .map(SessionTables::slow)
                             .toList()),
             SystemTable.of(

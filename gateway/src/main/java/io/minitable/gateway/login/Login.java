@@ -60,6 +60,7 @@ public final class Login {
         return new SessionState(
                 processId,
                 user,
+                roleId,
                 () -> role(user, roleId),
                 database,
                 settings,
@@ -110,8 +111,9 @@ public final class Login {
         SqlRole role = session.role().get();
         if (role.hasConnectionLimit()
                 && role.getKind() != SqlRole.Kind.ADMIN
-                && sessions.everywhere(session.user(), session, new Cancellation())
-                                .size()
+                && sessions.everywhere(session.user(), session, new Cancellation()).stream()
+                                .filter(session::hasUserOf)
+                                .count()
                         > role.getConnectionLimit()) {
             throw new SqlState("53300")
                     .error(

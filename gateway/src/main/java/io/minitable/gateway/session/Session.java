@@ -81,20 +81,18 @@ final class Session implements Shortcut.Ending {
     }
 
     private Frame nextFrame() {
-        Duration limit = transaction.status() == Transaction.Status.NO_BLOCK
-                ? Duration.ZERO
-                : state.settings().idleTimeout();
-        long startNanos = System.nanoTime();
         activity.requireAlive();
-        if (limit.isZero()) {
-            state.connection().whenWoken(this::requireWanted);
-        } else {
+        if (isInTransaction()) {
+            long startNanos = System.nanoTime();
             state.connection().whileWaiting(() -> {
                 requireWanted();
-                if (System.nanoTime() - startNanos > limit.toNanos()) {
+                Duration limit = state.settings().idleTimeout();
+                if (!limit.isZero() && System.nanoTime() - startNanos > limit.toNanos()) {
                     throw new SqlState("25P03").error("terminating connection due to idle-in-transaction timeout");
                 }
             });
+        } else {
+            state.connection().whenWoken(this::requireWanted);
         }
         Frame frame = isReady && transaction.status() == Transaction.Status.NO_BLOCK
                 ? state.connection().nextUnless(shortcut)
@@ -107,9 +105,17 @@ final class Session implements Shortcut.Ending {
         return frame;
     }
 
-    /** A gateway that stops lets a pipeline come to its end. */
+    /** A pipeline that has written holds locks until its Sync, as a block does. */
+    private boolean isInTransaction() {
+        return transaction.status() != Transaction.Status.NO_BLOCK || transaction.owesCommit();
+    }
+
+    /** What a session holds while it waits is subject to its role as that is now. A gateway that stops lets a pipeline come to its end. */
     private void requireWanted() {
         activity.requireAlive();
+        if (isInTransaction() || !state.temporaries().isEmpty()) {
+            state.settings().follow(state.role().get());
+        }
         if (isReady && state.connection().isStopping()) {
             throw new SqlState("57P01").error("terminating connection because the gateway is shutting down");
         }

@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.core.Gate;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.peers.Gateways;
@@ -11,6 +12,8 @@ import io.minitable.protocol.SessionListing;
 import io.minitable.protocol.StopSessionRequest;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.GatewayMethods;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -47,9 +50,14 @@ public final class OpenSessions {
     private final Map<Integer, Local> byProcessId = new ConcurrentHashMap<>();
     private final Semaphore relays = new Semaphore(MAX_RELAYED);
     private final NodeRef self;
+    private final Cluster cluster;
     private final Gateways gateways;
 
-    public OpenSessions(Environment environment, Gateways gateways) {
+    /** On the loop. */
+    private long rolesVersion;
+
+    public OpenSessions(Environment environment, Cluster cluster, Gateways gateways) {
+        this.cluster = cluster;
         this.self = environment.self();
         this.gateways = gateways;
         environment
@@ -58,6 +66,32 @@ public final class OpenSessions {
                         GatewayMethods.LIST_SESSIONS,
                         request -> CompletableFuture.completedFuture(list(request.getUser())));
         environment.rpc().receive(GatewayMethods.STOP_SESSION, this::stopHere);
+        cluster.onCatalog(environment.loop(), this::interruptDroppedUsers);
+    }
+
+    /** Each of their sessions then ends itself, if it holds anything. */
+    private void interruptDroppedUsers(Catalog catalog) {
+        if (catalog.state().getRolesVersion() == rolesVersion) {
+            return;
+        }
+        rolesVersion = catalog.state().getRolesVersion();
+        for (Local session : byProcessId.values()) {
+            try {
+                var _ = session.state().role().get();
+            } catch (MinitableException dropped) {
+                session.work().cancel(dropped);
+                session.state().connection().wake();
+            }
+        }
+    }
+
+    boolean tellsRoleIds() {
+        return Gate.USERS_BY_ID.isOpenAt(cluster.version());
+    }
+
+    /** As every other gateway can read it. */
+    SessionListing forPeers(SessionListing listing) {
+        return tellsRoleIds() ? listing : listing.toBuilder().clearRoleId().build();
     }
 
     /** The application keeps the name that it gave when it logged in. */
@@ -69,6 +103,7 @@ public final class OpenSessions {
                 .setGatewayAddress(self.getAddress())
                 .setDatabase(state.database())
                 .setUser(state.user())
+                .setRoleId(state.roleId())
                 .setApplication(state.settings().get("application_name"))
                 .setClientHost(NetUtil.toAddressString(client.getAddress()))
                 .setClientPort(client.getPort())
@@ -129,6 +164,7 @@ public final class OpenSessions {
                         .filter(session ->
                                 user.isEmpty() || user.equals(session.state().user()))
                         .map(OpenSessions::listing)
+                        .map(this::forPeers)
                         .toList())
                 .build();
     }

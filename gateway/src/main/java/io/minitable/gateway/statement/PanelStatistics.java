@@ -47,9 +47,9 @@ public final class PanelStatistics {
             .build()
             .asMap();
 
-    private record Key(String user, String sample, long textHash) {
+    private record Key(String user, long roleId, String sample, long textHash) {
         static Key of(PanelCalls panel) {
-            return new Key(panel.getUser(), panel.getSample(), panel.getTextHash());
+            return new Key(panel.getUser(), panel.getRoleId(), panel.getSample(), panel.getTextHash());
         }
     }
 
@@ -66,6 +66,7 @@ public final class PanelStatistics {
         long startNanos = System.nanoTime();
         PanelCalls.Builder call = PanelCalls.newBuilder()
                 .setUser(session.user())
+                .setRoleId(session.roleId())
                 .setSample(session.settings().get("minitable.sample"))
                 .setTextHash(hashWithoutConstants(text))
                 .setCalls(1)
@@ -136,8 +137,10 @@ public final class PanelStatistics {
         var request = ListSessionsRequest.newBuilder().setUser(user).build();
         List<PanelList> lists = asker.replies(cancellation.await(gateways.askAll(GatewayMethods.LIST_PANELS, request)));
         Map<Key, PanelCalls> all = new LinkedHashMap<>();
-        lists.forEach(
-                list -> list.getPanelsList().forEach(panel -> all.merge(Key.of(panel), panel, PanelStatistics::sum)));
+        lists.stream()
+                .flatMap(list -> list.getPanelsList().stream())
+                .filter(panel -> user.isEmpty() || asker.hasUserOf(panel))
+                .forEach(panel -> all.merge(Key.of(panel), panel, PanelStatistics::sum));
         return List.copyOf(all.values());
     }
 
@@ -146,6 +149,9 @@ public final class PanelStatistics {
         return PanelList.newBuilder()
                 .addAllPanels(panels.values().stream()
                         .filter(panel -> user.isEmpty() || user.equals(panel.getUser()))
+                        .map(panel -> sessions.tellsRoleIds()
+                                ? panel
+                                : panel.toBuilder().clearRoleId().build())
                         .toList())
                 .build();
     }

@@ -7,6 +7,8 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.protocol.Owner;
+import io.minitable.protocol.PanelCalls;
+import io.minitable.protocol.SessionListing;
 import io.minitable.protocol.SqlRole;
 import io.minitable.query.execute.SeenWatermark;
 import io.minitable.rpc.cluster.Catalog;
@@ -22,6 +24,7 @@ import java.util.function.Supplier;
 public record SessionState(
         int processId,
         String user,
+        long roleId,
         Supplier<SqlRole> role,
         String database,
         SessionSettings settings,
@@ -52,9 +55,18 @@ public record SessionState(
         }
     }
 
-    /** Whether this session may see and stop the statements of that user. */
-    public boolean controls(String other) {
-        return user.equals(other) || privilege() == Privilege.ADMIN;
+    /** Whether this session may see and stop the statements of that one. */
+    public boolean controls(SessionListing other) {
+        return hasUserOf(other) || privilege() == Privilege.ADMIN;
+    }
+
+    /** A later role of the same name is another user. Until an upgrade from 0.6 is finished, gateways tell only the name. */
+    public boolean hasUserOf(SessionListing other) {
+        return user.equals(other.getUser()) && (!other.hasRoleId() || other.getRoleId() == roleId);
+    }
+
+    boolean hasUserOf(PanelCalls panel) {
+        return user.equals(panel.getUser()) && (!panel.hasRoleId() || panel.getRoleId() == roleId);
     }
 
     /** What the gateways have answered. The client is warned of those that have not. */

@@ -94,7 +94,7 @@ public final class Signals {
                                     + (targets.isEmpty() ? " is not a session" : " is a session on two gateways"));
             return false;
         }
-        if (!context.session().controls(targets.getFirst().getUser())) {
+        if (!context.session().controls(targets.getFirst())) {
             throw SqlState.INSUFFICIENT_PRIVILEGE.error(
                     "permission denied for " + function, "Only an admin may stop the sessions of other users.");
         }

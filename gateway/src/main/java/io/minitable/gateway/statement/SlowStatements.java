@@ -74,6 +74,12 @@ public final class SlowStatements {
     }
 
     private synchronized SlowStatementList list() {
-        return SlowStatementList.newBuilder().addAllStatements(latest).build();
+        return SlowStatementList.newBuilder()
+                .addAllStatements(latest.stream()
+                        .map(slow -> slow.toBuilder()
+                                .setSession(sessions.forPeers(slow.getSession()))
+                                .build())
+                        .toList())
+                .build();
     }
 }

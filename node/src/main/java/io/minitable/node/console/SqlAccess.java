@@ -2,6 +2,7 @@ package io.minitable.node.console;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.net.HostAndPort;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.net.Certificates;
@@ -22,16 +23,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The console's way to the gateway beside it. It runs single queries, and nothing that writes. */
 final class SqlAccess {
-    private static final int MAX_QUERIES = 8;
+    private static final int MAX_QUERIES = 32;
+    private static final int MAX_QUERIES_OF_A_USER = 4;
     private static final String MAX_ROW_BYTES = "8M";
 
     private final String url;
     private final Optional<Certificates> certificates;
     private final Cluster cluster;
     private final Semaphore turns = new Semaphore(MAX_QUERIES, true);
+    private final LoadingCache<String, Semaphore> turnsByUser =
+            Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(MAX_QUERIES_OF_A_USER, true));
     // A page asks every two seconds, and a login is slow on purpose. Each is kept with the version of the roles that
     // admitted it.
     private final Cache<Login, Long> recentLogins = Caffeine.newBuilder()
@@ -46,8 +51,8 @@ final class SqlAccess {
         }
     }
 
-    /** A query, and the value of {@code minitable.sample} to run it under. */
-    record Query(String sql, String sample) {}
+    /** A query, and the value of {@code minitable.sample} to run it under. Without one it has the user's own, which no ceiling refuses. */
+    record Query(String sql, @Nullable String sample) {}
 
     SqlAccess(InetSocketAddress address, Optional<Certificates> certificates, Cluster cluster) {
         InetAddress host =
@@ -112,18 +117,23 @@ final class SqlAccess {
     private <T> T run(Login login, Query query, Reader<T> reader) throws SQLException {
         // The gateway reads the text with this same parser, and refuses any write in a transaction block.
         Parser.parseQuery(query.sql.replaceFirst(";\\s*$", ""));
+        Semaphore ownTurns = turnsByUser.get(login.user);
+        ownTurns.acquireUninterruptibly();
         turns.acquireUninterruptibly();
         try (Connection connection = connect(login);
                 PreparedStatement setting =
                         connection.prepareStatement("SELECT set_config('minitable.sample', ?, false)");
                 Statement statement = connection.createStatement()) {
-            setting.setString(1, query.sample);
-            setting.execute();
+            if (query.sample != null) {
+                setting.setString(1, query.sample);
+                setting.execute();
+            }
             connection.setAutoCommit(false);
             statement.setEscapeProcessing(false);
             return reader.read(statement);
         } finally {
             turns.release();
+            ownTurns.release();
         }
     }
 }

@@ -33,14 +33,15 @@ function ratesOf(names) {
 }
 
 async function answer(sql, mayReadSource) {
-  const names = await request("/api/tables", { sql, sample: "off" });
+  const names = await request("/api/tables", { sql });
+  if (names.length === 0) return runAtEachRate(sql, [null]);
   const rates = ratesOf(names);
   // The automatic rate may read the source, so it needs the same leave.
-  const settings = [...(mayReadSource && rates.length > 0 ? ["auto"] : []), ...rates, ...(mayReadSource || names.length === 0 ? ["off"] : [])];
+  const settings = [...(mayReadSource && rates.length > 0 ? ["auto"] : []), ...rates, ...(mayReadSource ? ["off"] : [])];
   if (settings.length === 0) {
     throw new Error(`No ready sample can answer for ${names.join(", ")}. Tick "Also read the whole source", or create a sample.`);
   }
-  return runAtEachRate(sql, settings, names.length === 0 ? "Answer" : "Exact");
+  return runAtEachRate(sql, settings);
 }
 
 form.addEventListener("submit", async (event) => {

@@ -22,7 +22,7 @@ const COLUMNS = [
 /** The elements that show the first panels in this order. The gateway lists only those that the user may see. */
 export async function listPanels(order) {
   const sql = `SELECT ${COLUMNS.map((column) => column[1]).join(", ")} FROM minitable.panels ORDER BY ${ORDERS[order]} LIMIT 100`;
-  const { rows, notices } = await request("/api/query", { sql, sample: "off" });
+  const { rows, notices } = await request("/api/query", { sql });
   const columns = COLUMNS.map(([heading, , style], index) => [heading, (row) => row[index] ?? "", style]);
   return [
     rows.length > 0 ? table(columns, rows) : html("p", { class: "note" }, "No sample has been queried since the gateways started."),

@@ -2,6 +2,11 @@ import { intervalChart, seriesClass } from "./charts.js";
 import { html, request, table } from "./elements.js";
 
 const MAX_LABELS = 20;
+const TITLES = new Map([
+  [null, "Answer"],
+  ["off", "Exact"],
+  ["auto", "Automatic rate"],
+]);
 
 /** A first query for the table, for the user to change. */
 export const exampleQuery = (name) =>
@@ -44,10 +49,10 @@ function present(sql, runs) {
   ];
 }
 
-/** Runs the query under each value of minitable.sample, and gives the elements that show what came of it. */
-export async function runAtEachRate(sql, settings, titleOfOff) {
+/** Runs the query under each value of minitable.sample, where null is the user's own, and gives the elements that show what came of it. */
+export async function runAtEachRate(sql, settings) {
   const runs = settings.map(async (sample) => {
-    const title = sample === "off" ? titleOfOff : sample === "auto" ? "Automatic rate" : `${sample} sample`;
+    const title = TITLES.get(sample) ?? `${sample} sample`;
     try {
       return { title, result: await request("/api/query", { sql, sample }) };
     } catch (error) {
