@@ -153,7 +153,7 @@ class SavedResultsTest {
         try (var bob = new User("bob", 0)) {
             cluster.execute("GRANT CREATE ON SCHEMA public TO bob");
             bob.runs("CREATE TABLE spend (id int PRIMARY KEY, amount int, note text) WITH (unsampled = 'note')");
-            cluster.execute("CALL minitable.keep_history('spend', '50%')");
+            cluster.execute("CALL minitable.keep_history('spend', '50%', '1 day', '7 days')");
 
             bob.isRefused(
                     "42501",
