@@ -152,6 +152,7 @@ specification that it was built to. None of them is in this repository.
 - [Near ties are a limit of the design](near-ties.md)
 - [Judging by cell, and the rate `best`](judging-by-cell.md)
 - [Intervals from halves of the sample](intervals-from-halves.md)
+- [One gate for the bounds that a figure may have](allowed-bounds.md)
 - [`auto` and `best` on unseen questions, in Superset, and under dashboards](unseen-questions-and-superset.md)
 - [Estimates from samples by site](estimates-by-site.md)
 - [Columns generated from the key](generated-columns.md)

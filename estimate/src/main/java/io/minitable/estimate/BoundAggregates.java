@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.DoubleFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns {@code minitable_low}, {@code minitable_high} and {@code count(DISTINCT)} over sampled rows into a formula on
@@ -60,7 +61,25 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     Scalar of(Aggregate aggregate, boolean areRowsIndependent) {
         Scalar bound = ofFinite(aggregate, areRowsIndependent);
         boolean addsUp = RowAggregates.addsUpAmounts(aggregate) || Aggregates.SPREADS.contains(aggregate.name());
-        return addsUp && areRowsIndependent && mayOverlookNonFinite(aggregate) ? withoutTail(aggregate) : bound;
+        if (!addsUp || !areRowsIndependent) {
+            return bound;
+        }
+        return mayOverlookNonFinite(aggregate) ? withoutTail(aggregate) : unlessTailLacksNonFinite(bound, aggregate);
+    }
+
+    /** A tail that has only some of those values cannot tell which groups have none. Then only the argument itself, or a condition on its columns, rules them out. */
+    private Scalar unlessTailLacksNonFinite(Scalar bound, Aggregate aggregate) {
+        Inquiry inquiry = scaling.inquiry();
+        if (nonFiniteInputsOf(aggregate).stream()
+                .noneMatch(column -> inquiry.tail(column)
+                        .filter(ColumnTail.Summary::lacksInfinite)
+                        .isPresent())) {
+            return bound;
+        }
+        return Survey.of(rows, aggregate, growthOf(aggregate).columns())
+                .flatMap(survey -> survey.hasNonFinite(inquiry.findings(), scaling.variables()))
+                .map(isOpen -> Numbers.choice(isOpen, new Constant(null, bound.type()), bound))
+                .orElseGet(() -> withoutTail(aggregate));
     }
 
     /**
@@ -165,8 +184,11 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         boolean isSum = formula != Formula.AVERAGE;
         List<TailSums> own = new ArrayList<>();
         Optional<Scalar> hiddenInRows = Optional.empty();
-        if (hasTail) {
-            own.add(groupTail(aggregate, extreme, isSum, isOfWholeSites));
+        List<Relation.Scan> joined = isOfWholeSites ? JoinedSites.scansIn(rows) : List.of();
+        if (hasTail && joined.isEmpty()) {
+            own.add(groupTail(aggregate, extreme, isSum, isOfWholeSites, null));
+        } else if (hasTail) {
+            joined.forEach(scan -> own.add(groupTail(aggregate, extreme, isSum, true, scan)));
         }
         if (hasTail && isOfWholeSites) {
 
@@ -175,7 +197,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
             if (!hasTails(ofRow) || ofOneRow == Growth.Reach.UNKNOWN) {
                 return withoutTail(aggregate);
             } else if (ofOneRow == Growth.Reach.KNOWN) {
-                own.add(groupTail(aggregate, extreme, isSum, false));
+                own.add(groupTail(aggregate, extreme, isSum, false, null));
                 hiddenInRows = surveyOfRows.map(survey -> hidden(survey, aggregate.side(), extreme));
             }
         }
@@ -222,9 +244,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         if (Scalars.isNull(limit)) {
             // Limits come with the tails, and halves must not stand in for those meanwhile.
             Scalar open = withoutTail(aggregate);
-            return scaling.inquiry().lacksTails()
-                    ? open
-                    : scaling.missingIntervals().untrackedBound(aggregate);
+            return scaling.inquiry().lacksTails() ? open : MissingIntervals.bound(aggregate.type());
         }
         boolean isSum = formula != Formula.AVERAGE;
         Sampled values = sampled(aggregate);
@@ -293,7 +313,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Scalar most = sampled.apply("max");
         Scalar isOutdone = UnlistedGroups.areOutdone(
                 Scalars.call("is null", most),
-                groupTail(mean, figure.side() == Side.LOW ? least : most, false, false)
+                groupTail(mean, figure.side() == Side.LOW ? least : most, false, false, null)
                         .largest(),
                 Reals.call("greatest", most, Reals.minus(Reals.ZERO, least)));
         return Numbers.choice(isOutdone, new Constant(null, bound.type()), bound);
@@ -317,7 +337,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
             Scalar extreme = side == Side.LOW ? values.min() : values.max();
             inputs.addAll(
                     hasTail
-                            ? groupTail(aggregate.withSide(side), extreme, false, false)
+                            ? groupTail(aggregate.withSide(side), extreme, false, false, null)
                                     .components()
                             : TailSums.NONE);
         }
@@ -392,13 +412,19 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
     }
 
     /** On the low side it is that of the negated values. */
-    private TailSums groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero, boolean isOfWholeSites) {
+    private TailSums groupTail(
+            Aggregate aggregate,
+            Scalar extreme,
+            boolean reachesZero,
+            boolean isOfWholeSites,
+            Relation.@Nullable Scan shownBy) {
         scaling.note(isOfWholeSites ? Caveat.SITE_TOTALS : Caveat.OUTLIERS);
-        Scalar value = aggregate.arguments().getFirst();
+        Aggregate values =
+                FollowTails.values(aggregate.arguments().getFirst(), aggregate.filter(), isOfWholeSites, shownBy);
         Scalar sign = signOf(aggregate.side());
         return new TailSums(
-                aggregates.add(FollowTails.values(value, aggregate.filter(), isOfWholeSites)),
-                aggregates.add(FollowTails.weights(value, aggregate.filter(), isOfWholeSites)),
+                aggregates.add(values),
+                aggregates.add(FollowTails.weightsOf(values)),
                 sign,
                 Reals.times(sign, extreme),
                 reachesZero,

@@ -12,6 +12,8 @@ public enum Caveat {
     SITES("these are the rows of the sampled sites: each of those is whole, and all other sites are missing"),
     SITE_TOTALS(
             "a total or an average over sampled sites lacks most of the largest sites, and can be far off; selected without its bounds, it is NULL in a group where those are not within twofold; see minitable_low() and minitable_high()"),
+    SITE_COUNTS(
+            "a distinct count of sites that is selected without its bounds is NULL in a group where those are not within twofold; see minitable_low() and minitable_high()"),
     NO_ROW_SAMPLE(
             "a bound over sampled sites is NULL: only a sample of the table's rows can show how large its other sites are, and it has none"),
     POSITIONS("row numbers, ranks and window frames count only the sampled rows"),

@@ -91,6 +91,14 @@ record CheckJoins(Estimator estimator) {
         }
         Shape shape = isOnKey ? shapeOnKey(join.kind(), left, right) : shape(join.kind(), left, right);
         RowKey key = isOnKey ? commonKey(join.kind(), left.key(), right.key()) : key(join, conditions, left, right);
+        Lineage sampled = left.shape().isRows() ? left : right;
+        if (!isOnKey
+                && shape.isRows()
+                && !key.rest().equals(sampled.key().rest())
+                && !Trees.scans(left.shape().isRows() ? join.right() : join.left())
+                        .isEmpty()) {
+            estimator.scaling().noteFanOut(sampled);
+        }
         Lineage joined = new Lineage(
                         new Join(join.kind(), left.relation(), right.relation(), join.condition()),
                         shape,

@@ -17,6 +17,12 @@ public record ColumnLimits(Constant low, Constant high) {
                 .anyMatch(end -> end.value() instanceof Number number && !Double.isFinite(number.doubleValue()));
     }
 
+    /** Whether no value is further from zero than this. */
+    boolean areWithin(double size) {
+        return Stream.of(low, high)
+                .allMatch(end -> end.value() instanceof Number number && Math.abs(number.doubleValue()) <= size);
+    }
+
     public static ColumnLimits of(StoredColumn column, ValueRange values) {
         SqlType type = column.table().columns().get(column.position()).type();
         return new ColumnLimits(new Constant(values.low(), type), new Constant(values.high(), type));

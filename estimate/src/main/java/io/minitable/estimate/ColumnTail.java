@@ -31,8 +31,14 @@ public final class ColumnTail {
      * @param omitted the positions of the columns that some row lacks, as they were too long
      * @param typicalSize the median of the column's finite absolute values in these rows, rounded up by at most 9%
      * @param hasInfinite NaN counts as infinite
+     * @param lacksInfinite whether the source has more such rows than fit
      */
-    public record Summary(Set<Integer> omitted, double typicalSize, boolean hasNegative, boolean hasInfinite) {}
+    public record Summary(
+            Set<Integer> omitted,
+            double typicalSize,
+            boolean hasNegative,
+            boolean hasInfinite,
+            boolean lacksInfinite) {}
 
     /**
      * One row.
@@ -70,7 +76,8 @@ public final class ColumnTail {
                 hasInfinite |= !Double.isFinite(value.doubleValue());
             }
         }
-        return new ColumnTail(rows, new Summary(omitted, typicalSizeOf(kept), hasNegative, hasInfinite));
+        boolean lacksInfinite = kept.stream().anyMatch(row -> !Double.isFinite(row.getSize()) && weightOf(row) > 1);
+        return new ColumnTail(rows, new Summary(omitted, typicalSizeOf(kept), hasNegative, hasInfinite, lacksInfinite));
     }
 
     private static boolean isSame(TailRow row, @Nullable Row known) {

@@ -3,7 +3,6 @@ package io.minitable.estimate;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -71,8 +70,8 @@ abstract class Companions {
     /** Those that a common table with other uses has for these columns. It cannot be given any for one use alone. */
     abstract List<Scalar> ofShared(Set<Variable> figures);
 
-    /** The companion, in rows where an outer join may have found no partner to take it from. */
-    abstract Scalar orMissing(Scalar companion);
+    /** The companion, in rows where an outer join may have found no partner on this side to take it from. */
+    abstract Scalar orMissing(Scalar companion, Relation padded);
 
     final Widened of(Relation rows, Set<Variable> wanted) {
         Set<Variable> figures = new LinkedHashSet<>(rows.columns());
@@ -134,8 +133,11 @@ abstract class Companions {
         Widened right = of(join.right(), figures);
         return new Widened(
                 new Join(join.kind(), left.rows, right.rows, join.condition()),
-                Stream.concat(left.companions.stream(), right.companions.stream())
-                        .map(companion -> join.kind() == JoinKind.INNER ? companion : orMissing(companion))
+                Stream.concat(
+                                left.companions.stream()
+                                        .map(own -> join.kind().keepsRight() ? orMissing(own, join.left()) : own),
+                                right.companions.stream()
+                                        .map(own -> join.kind().keepsLeft() ? orMissing(own, join.right()) : own))
                         .toList());
     }
 

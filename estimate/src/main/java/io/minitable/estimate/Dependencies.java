@@ -1,6 +1,7 @@
 package io.minitable.estimate;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
@@ -50,11 +51,13 @@ final class Dependencies {
                 .breadthFirst(values));
     }
 
-    private Iterable<? extends Scalar> partsOf(Scalar value) {
+    /** What the value is computed from in one step. */
+    List<? extends Scalar> partsOf(Scalar value) {
         return switch (value) {
             case Variable column -> sources.get(column);
             case Scalar.Subquery rows ->
-                Iterables.concat(rows.children(), rows.relation().columns());
+                ImmutableList.<Scalar>copyOf(
+                        Iterables.concat(rows.children(), rows.relation().columns()));
             default -> value.children();
         };
     }

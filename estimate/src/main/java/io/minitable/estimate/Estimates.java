@@ -116,10 +116,10 @@ public record Estimates(
             Findings findings,
             Scrutiny scrutiny) {
         var inquiry = new Inquiry(query, findings, isSampled, scrutiny != Scrutiny.FIXED_RATE);
-        var scaling = new Scaling(variables, rate, inquiry, true);
+        var scaling = new Scaling(query, variables, rate, inquiry, true);
         Lineage result = new Estimator(scaling, isSampled).visit(query);
         if (scaling.wouldRoundTwice()) {
-            scaling = new Scaling(variables, rate, inquiry, false);
+            scaling = new Scaling(query, variables, rate, inquiry, false);
             result = new Estimator(scaling, isSampled).visit(query);
             result = result.with(rounded(result.relation(), variables));
         }
@@ -131,8 +131,12 @@ public record Estimates(
                         query.columns().size());
         List<Integer> estimated =
                 positionsOf(result, query, kind -> kind.isEstimate() && !kind.isPlace() && !kind.isExtreme());
+        AllowedBounds allowed = scaling.allowedBounds();
         MissingIntervals.Columns byHalves = scrutiny == Scrutiny.BEST && scaling.isJudged()
-                ? scaling.missingIntervals().among(estimated, supported)
+                ? MissingIntervals.among(
+                        supported,
+                        position -> estimated.contains(position)
+                                && allowed.admitHalves(query.columns().get(position)))
                 : MissingIntervals.Columns.NONE;
         Relation probed = MissingIntervals.probed(MissingIntervals.opened(supported), byHalves, result, scaling);
         Relation relation = DeferChecks.apply(scaling.borrowed().supplied(Probe.pruned(probed)));

@@ -11,14 +11,17 @@ import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Limits how far a distinct count, or a total across sites, is taken beyond what was seen. Tables in which those differ severalfold give the
@@ -26,11 +29,16 @@ import java.util.Set;
  * twofold of it.
  *
  * <p>An unbounded figure of the whole table has the query refused. So does a group's that decides anything: a condition, a join, another
- * aggregate or a place in a top list. Where it is only shown, it is NULL, and so is whatever is computed from it. Its {@linkplain Companions
- * companion} is 0, and that of a bounded one 1.
+ * aggregate or a place in a top list. Where it is only shown, it is NULL, and so is whatever is computed from it. A distinct count of sites is a fair
+ * count, so it is only <em>rough</em>: conditions, windows and top lists may go by it, and have their own checks.
  */
 final class Extrapolation extends Companions {
     private static final double MOST_TIMES_OFF = 2;
+
+    // The values of a figure's companion.
+    private static final long UNBOUNDED = 0;
+    private static final long ROUGH = 1;
+    private static final long BOUNDED = 2;
 
     private static final String MARKER = "minitable_extrapolated";
 
@@ -45,30 +53,49 @@ final class Extrapolation extends Companions {
         return Numbers.stored(Numbers.choice(isTooMany, most, count), count.type());
     }
 
+    /** Whether it is a total or a mean in which a site counts by its size. The mean of the sites' own means or shares is not. */
+    static boolean weighsSitesBySize(Aggregate function, Lineage rows, List<Scalar> shared, Scaling scaling) {
+        return Exposure.of(function, rows, shared, scaling) == Exposure.LARGE_SITES
+                && (ScaleAggregates.TOTALS.contains(function.name())
+                        || (function.name().equals("avg")
+                                && (!rows.key().isUniqueWithin(shared)
+                                        || scaling.inquiry()
+                                                .figures()
+                                                .isTotal(function.arguments().getFirst()))));
+    }
+
     /** Whether both bounds lie between half and twice the estimate. An open one does not. */
-    static Scalar isWithinTwofold(Scalar low, Scalar estimate, Scalar high) {
+    static Scalar isWithinTwofold(Function<Side, Scalar> bound, Scalar estimate) {
         Scalar less = Reals.over(estimate, Numbers.real(MOST_TIMES_OFF));
         Scalar more = Reals.times(estimate, Numbers.real(MOST_TIMES_OFF));
         return Logic.all(
-                Reals.compare(low, ">=", Reals.call("least", less, more)),
-                Reals.compare(high, "<=", Reals.call("greatest", less, more)));
+                Reals.compare(bound.apply(Side.LOW), ">=", Reals.call("least", less, more)),
+                Reals.compare(bound.apply(Side.HIGH), "<=", Reals.call("greatest", less, more)));
     }
 
     /** A figure whose fate {@link #apply} settles once all its uses are known. That of the whole table is settled at once. */
     static Scalar checked(Scalar figure, Scalar isBounded, boolean isOfWholeTable) {
-        Scalar companion = Numbers.choice(isBounded, Numbers.whole(1), Numbers.whole(0));
+        return checked(figure, isBounded, UNBOUNDED, isOfWholeTable);
+    }
+
+    static Scalar checkedCountOfSites(Scalar count, Function<Side, Scalar> bound, boolean isOfWholeTable) {
+        return checked(count, isWithinTwofold(bound, count), ROUGH, isOfWholeTable);
+    }
+
+    private static Scalar checked(Scalar figure, Scalar isBounded, long otherwise, boolean isOfWholeTable) {
+        Scalar companion = Numbers.choice(isBounded, Numbers.whole(BOUNDED), Numbers.whole(otherwise));
         return isOfWholeTable
-                ? required(figure, companion)
+                ? required(figure, companion, BOUNDED)
                 : new Call(MARKER, List.of(figure, companion), figure.type());
     }
 
-    /** The value, which has the query refused unless that figure is bounded. */
-    private static Scalar required(Scalar value, Scalar isBounded) {
-        return unless(isBounded, Refusal.UNBOUNDED_FIGURE.raised(value.type()), value);
+    /** The value, which has the query refused unless the companion is at least this. */
+    private static Scalar required(Scalar value, Scalar companion, long least) {
+        return unless(companion, least, Refusal.UNBOUNDED_FIGURE.raised(value.type()), value);
     }
 
-    private static Scalar unless(Scalar isBounded, Scalar otherwise, Scalar value) {
-        return Numbers.choice(Reals.compare(isBounded, "=", 0), otherwise, value);
+    private static Scalar unless(Scalar companion, long least, Scalar otherwise, Scalar value) {
+        return Numbers.choice(Reals.compare(companion, "<", Numbers.whole(least)), otherwise, value);
     }
 
     static boolean isMarked(Scalar value) {
@@ -81,29 +108,32 @@ final class Extrapolation extends Companions {
             return query;
         }
         Set<Variable> used = Uses.columnsIn(query);
+        Set<Variable> passedOn = Uses.passedOnIn(query);
         Relation checked = Trees.rewrite(
                 query,
                 operator -> operator instanceof Project project
                         ? new Project(
                                 project.input(),
                                 project.bindings().stream()
-                                        .map(column -> used.contains(column.variable()) ? required(column) : column)
+                                        .map(column -> used.contains(column.variable())
+                                                ? required(
+                                                        column, passedOn.contains(column.variable()) ? BOUNDED : ROUGH)
+                                                : column)
                                         .toList())
                         : operator);
         return Trees.replaceAll(
                 shown(checked), part -> isMarked(part) ? part.children().getFirst() : part);
     }
 
-    private static Binding required(Binding column) {
-        return new Binding(
-                column.variable(),
-                Trees.replace(
-                        column.value(),
-                        part -> isMarked(part)
-                                ? required(
-                                        part.children().getFirst(),
-                                        part.children().getLast())
-                                : part));
+    private static Binding required(Binding column, long least) {
+        return new Binding(column.variable(), Trees.replace(column.value(), part -> {
+            if (!isMarked(part)) {
+                return part;
+            }
+            Scalar companion = part.children().getLast();
+            return new Call(
+                    MARKER, List.of(required(part.children().getFirst(), companion, least), companion), part.type());
+        }));
     }
 
     /** Only the groups that have won a place must be bounded in what they won it by. */
@@ -119,7 +149,8 @@ final class Extrapolation extends Companions {
                     widened.companions().isEmpty()
                             ? new Binding(column, column)
                             : variables.bind(
-                                    column.name(), unless(widened.least(), new Constant(null, column.type()), column)));
+                                    column.name(),
+                                    unless(widened.least(), BOUNDED, new Constant(null, column.type()), column)));
         }
         // A projection at the top is changed in place, since it shares its SELECT with the query's order.
         Project top =
@@ -133,7 +164,7 @@ final class Extrapolation extends Companions {
         return winners.companions().isEmpty()
                 ? top
                 : new Project(
-                        new Filter(winners.rows(), required(Constant.TRUE, winners.least())),
+                        new Filter(winners.rows(), required(Constant.TRUE, winners.least(), ROUGH)),
                         Binding.passThrough(top.columns()));
     }
 
@@ -159,7 +190,10 @@ final class Extrapolation extends Companions {
     }
 
     @Override
-    Scalar orMissing(Scalar isBounded) {
-        return isBounded;
+    Scalar orMissing(Scalar isBounded, Relation padded) {
+        // A group without a sampled site may still have several, of any size.
+        return Trees.scans(padded).stream().anyMatch(Relation.Scan::hasSitesOfAnySize)
+                ? Scalars.call("coalesce", isBounded, Numbers.whole(ROUGH))
+                : isBounded;
     }
 }

@@ -51,7 +51,9 @@ final class Figures {
     private final EstimatedColumns estimated;
     private final Map<Variable, Scalar> definitions = new HashMap<>();
 
-    /** The columns of aggregations that have a single row. */
+    private final Map<Variable, Scalar> groupKeys = new HashMap<>();
+
+    /** The columns of aggregations that have a single row, and the same for all outer rows. */
     private final Set<Scalar> wholes = new HashSet<>();
 
     /** One figure, and the branches of {@code CASE}s in which it stands, from the innermost out. */
@@ -95,7 +97,12 @@ final class Figures {
             made.stream()
                     .filter(column -> !column.value().equals(column.variable()))
                     .forEach(this::define);
-            if (Terms.isSingleRow(operator)) {
+            if (operator instanceof Relation.Aggregation groups) {
+                groups.keys().stream()
+                        .filter(key -> !key.value().equals(key.variable()))
+                        .forEach(key -> groupKeys.put(key.variable(), key.value()));
+            }
+            if (Terms.isSingleRow(operator) && Trees.outerVariables(operator).isEmpty()) {
                 wholes.addAll(operator.columns());
             }
         }
@@ -249,23 +256,46 @@ final class Figures {
             case Call call
             when call.name().equals("/") ->
                 isTotal(call.arguments().getFirst(), visited)
-                        && !isOfOwnGroup(call.arguments().getLast());
+                        && isWholeOf(
+                                call.arguments().getFirst(), call.arguments().getLast(), new HashSet<>());
             case Call call when !onlyFormats(call) && !Set.of("+", "-", "case").contains(call.name()) -> false;
             default -> !operands.isEmpty() && operands.stream().allMatch(operand -> isTotal(operand, visited));
         };
     }
 
-    /** Whether a divisor makes a ratio, such as a count for each inhabitant, rather than a share or another unit. */
-    private boolean isOfOwnGroup(Scalar divisor) {
-        Predicate<Scalar> isCorrelated = part -> part instanceof Subquery rows
-                && !Trees.outerVariables(rows.relation()).isEmpty();
-        return isEstimate(divisor)
-                ? reaches(
-                        divisor,
-                        new HashSet<>(),
-                        part -> isCorrelated.test(part) || !(part instanceof Subquery || wholes.contains(part)),
-                        isCorrelated.or(Aggregate.class::isInstance))
-                : Scalars.contains(divisor, isCorrelated.or(Variable.class::isInstance));
+    /**
+     * Whether a divisor makes a share or another unit: it is the same in all rows, or adds up the dividend's own column over a whole partition.
+     * Any other makes a ratio, such as a count for each inhabitant, or a day's count over the last.
+     */
+    private boolean isWholeOf(Scalar dividend, Scalar divisor, Set<Scalar> visited) {
+        return !visited.add(divisor)
+                || switch (divisor) {
+                    case Variable column ->
+                        wholes.contains(column)
+                                || definitionOf(column)
+                                        .or(() -> Optional.ofNullable(groupKeys.get(column)))
+                                        .filter(definition -> isWholeOf(dividend, definition, visited))
+                                        .isPresent();
+                    case Subquery rows -> Trees.outerVariables(rows.relation()).isEmpty();
+                    case Window window ->
+                        ScaleWindows.aggregatesAll(window)
+                                && (window.partition().isEmpty() || addsUp(window.function(), dividend));
+                    case Aggregate _ -> false;
+                    default -> divisor.children().stream().allMatch(part -> isWholeOf(dividend, part, visited));
+                };
+    }
+
+    private boolean addsUp(Aggregate sum, Scalar dividend) {
+        return sum.name().equals("sum")
+                && sum.filter() == null
+                && unformatted(sum.arguments().getFirst()).equals(unformatted(dividend));
+    }
+
+    private Scalar unformatted(Scalar figure) {
+        List<Scalar> operands = operandsOf(figure);
+        return operands.size() == 1 && (figure instanceof Variable || onlyFormats(figure))
+                ? unformatted(operands.getFirst())
+                : figure;
     }
 
     private boolean reaches(Scalar value, Set<Scalar> visited, Predicate<Scalar> mayEnter, Predicate<Scalar> test) {

@@ -73,9 +73,14 @@ record FollowTails(Inquiry inquiry, Variables variables) {
      * @param rough those of the variables that may be wrong enough to fail a condition, as a site's count of rare errors is
      * @param weight how many rows of the source each stands for. A site stands for itself, and has the number of its sampled rows here.
      */
-    private record Followed(Relation relation, Set<Variable> usable, Set<Variable> rough, Scalar weight) {
+    private record Followed(
+            Relation relation, Set<Variable> usable, Set<Variable> rough, Scalar weight, boolean areSites) {
+        Followed(Relation relation, Set<Variable> usable, Scalar weight) {
+            this(relation, usable, Set.of(), weight, false);
+        }
+
         Followed with(Relation rows, Set<Variable> columns) {
-            return new Followed(rows, columns, rough, weight);
+            return new Followed(rows, columns, rough, weight, areSites);
         }
 
         Set<Variable> decisive() {
@@ -86,14 +91,23 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     /** Their groups, which join the sample's on the condition once those have the wanted aggregates too. */
     private record TailGroups(Relation relation, Scalar condition, List<Binding> wanted) {}
 
-    /** Stands for the list of an expression's values in the group's rows of the tail. It is NULL if there are none. */
-    static Aggregate values(Scalar value, @Nullable Scalar filter, boolean isOfSites) {
-        return Aggregates.call(VALUES, filter, LIST, value, Logic.truth(isOfSites));
+    /**
+     * Stands for the list of an expression's values in the group's rows of the tail. It is NULL if there are none.
+     *
+     * @param shownBy the scan whose table must show the large sites, if not any will do
+     */
+    static Aggregate values(Scalar value, @Nullable Scalar filter, boolean isOfSites, @Nullable Scan shownBy) {
+        return Aggregates.call(VALUES, filter, LIST, value, nameOf(shownBy), Logic.truth(isOfSites));
     }
 
     /** Stands for the weights of those rows, or the margins of those sites, in the same order. */
-    static Aggregate weights(Scalar value, @Nullable Scalar filter, boolean isOfSites) {
-        return Aggregates.call(WEIGHTS, filter, LIST, value, Logic.truth(isOfSites));
+    static Aggregate weightsOf(Aggregate values) {
+        return Aggregates.call(
+                WEIGHTS, values.filter(), LIST, values.arguments().toArray(Scalar[]::new));
+    }
+
+    private static Scalar nameOf(@Nullable Scan scan) {
+        return Scalars.integer(scan == null ? -1 : scan.columns().getFirst().id());
     }
 
     Relation apply(Relation query) {
@@ -164,9 +178,9 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     }
 
     private Optional<TailGroups> groupsOfTail(Aggregation groups, Scalar value, List<Binding> lists) {
-        boolean isOfSites =
-                ((Aggregate) lists.getFirst().value()).arguments().getLast().equals(Constant.TRUE);
-        return (isOfSites ? largeSites(groups) : largeValues(groups, value).stream())
+        List<Scalar> arguments = ((Aggregate) lists.getFirst().value()).arguments();
+        boolean isOfSites = arguments.getLast().equals(Constant.TRUE);
+        return (isOfSites ? largeSites(groups, arguments.get(1)) : largeValues(groups, value).stream())
                 .flatMap(rows -> usableForm(value, rows.usable).stream()
                         .map(number -> grouped(
                                 groups,
@@ -210,30 +224,27 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return follow(
                 groups.input(),
                 sample,
-                new Followed(tail.scan(), tail.columns(), Set.of(), tail.weight()),
+                new Followed(tail.scan(), tail.columns(), tail.weight()),
                 Trees.outerVariables(groups));
     }
 
-    /** The sites as each of the tables shows them. */
-    private Stream<Followed> largeSites(Aggregation groups) {
+    /** The sites as the named scan's table shows them, or else as each does. */
+    private Stream<Followed> largeSites(Aggregation groups, Scalar shownBy) {
         return Trees.scans(groups.input()).stream()
-                .flatMap(sample -> Optional.ofNullable(
-                                inquiry.findings().rowSamples().get(sample.table()))
-                        .stream()
-                        .map(rate -> new Followed(
-                                new Scan(sample.sampledBy(Sampling.ROWS).table(), sample.columns(), rate.percent()),
-                                Set.copyOf(sample.columns()),
-                                Set.of(),
-                                Numbers.real(1 / rate.fraction().doubleValue())))
-                        .flatMap(tail -> follow(groups.input(), sample, tail, Trees.outerVariables(groups)).stream()))
-                .filter(FollowTails::isOfSites);
+                .filter(sample -> shownBy.equals(nameOf(null)) || shownBy.equals(nameOf(sample)))
+                .flatMap(
+                        sample -> rowSampleOf(sample)
+                                .flatMap(tail -> follow(groups.input(), sample, tail, Trees.outerVariables(groups)))
+                                .stream())
+                .filter(Followed::areSites);
     }
 
-    private static boolean isOfSites(Followed rows) {
-        return Trees.contains(
-                rows.relation,
-                operator -> operator instanceof Aggregation
-                        && Trees.scans(operator).stream().anyMatch(scan -> scan.samplePercent() != null));
+    private Optional<Followed> rowSampleOf(Scan sample) {
+        return Optional.ofNullable(inquiry.findings().rowSamples().get(sample.table()))
+                .map(rate -> new Followed(
+                        new Scan(sample.sampledBy(Sampling.ROWS).table(), sample.columns(), rate.percent()),
+                        Set.copyOf(sample.columns()),
+                        Numbers.real(1 / rate.fraction().doubleValue())));
     }
 
     private TailGroups grouped(Aggregation groups, Followed rows, List<Binding> lists) {
@@ -315,10 +326,11 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                             alone.relation,
                             alone.usable,
                             union(alone.rough, Binding.variables(bySite.aggregates())),
-                            alone.weight);
+                            alone.weight,
+                            false);
                 });
             case Aggregation bySite ->
-                below.get().filter(input -> !isOfSites(input)).map(input -> sites(bySite, input, outer));
+                below.get().filter(input -> !input.areSites).map(input -> sites(bySite, input, outer));
             case Join join -> follow(join, sample, tail, outer);
             case Relation.Sort _, Relation.Windowing _ -> below.get();
             case Unnest unnest ->
@@ -347,7 +359,8 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                                 : kept),
                 union(outer, Binding.variables(kept)),
                 Set.copyOf(Binding.variables(rough)),
-                input.weight);
+                input.weight,
+                input.areSites);
     }
 
     private static boolean isSampleOfRows(Followed tail) {
@@ -381,6 +394,9 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     private Followed sites(Aggregation bySite, Followed input, Set<Variable> outer) {
         var aggregates = new Aggregates(variables);
         Variable size = aggregates.add(Aggregates.countRows(null));
+        Scalar weight = input.weight instanceof Variable
+                ? aggregates.add(Scalars.aggregate("avg", input.weight))
+                : input.weight;
         List<Binding> keys = bySite.keys().stream()
                 .filter(key -> canUse(key.value(), input.usable))
                 .toList();
@@ -390,7 +406,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
             widened((Aggregate) column.value(), input).ifPresent(figure -> {
                 Variable seen = aggregates.add(figure);
                 Scalar scaled = Numbers.stored(
-                        Reals.times(seen, input.weight), column.variable().type());
+                        Reals.times(seen, weight), column.variable().type());
                 // Values that hardly repeat grow with the rows, and others have mostly been seen.
                 Scalar total = figure.distinct()
                         ? Numbers.choice(
@@ -413,7 +429,8 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                 new Project(large, Trees.append(columns, new Binding(size, size))),
                 union(outer, Binding.variables(columns)),
                 rough,
-                size);
+                size,
+                true);
     }
 
     /** The aggregate over all the rows that may count for it. */
@@ -439,8 +456,9 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         boolean isLeft = Trees.scans(join.left()).contains(sample);
         Relation other = isLeft ? join.right() : join.left();
         boolean isOfSites = isSampleOfRows(tail);
-        if (isOfSites && hasRowsOfSites(other)) {
-            return Optional.empty();
+        if (isOfSites && JoinedSites.hasRowsOfSites(other)) {
+            return follow(isLeft ? join.left() : join.right(), sample, tail, outer)
+                    .flatMap(own -> withPartners(own, other, join.condition(), outer));
         }
         return follow(isLeft ? join.left() : join.right(), sample, tail, outer).map(own -> {
             if (!hasSampledRows(other)
@@ -461,15 +479,36 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         });
     }
 
-    /** Whether it may have any number of rows for one site, and so multiplies those that it is joined to. */
-    private static boolean hasRowsOfSites(Relation side) {
-        return side instanceof Scan scan
-                ? scan.isBySite()
-                : !(side instanceof Aggregation) && side.inputs().stream().anyMatch(FollowTails::hasRowsOfSites);
+    /** Each row also stands for its pairs with the rows of a side that is left out. */
+    private Optional<Followed> withPartners(Followed own, Relation other, Scalar condition, Set<Variable> outer) {
+        return JoinedSites.onlyScanOf(other)
+                .flatMap(scan -> rowSampleOf(scan).flatMap(tail -> follow(other, scan, tail, outer)))
+                .flatMap(others -> {
+                    List<Binding> equated = equated(own, others.relation.columns(), condition);
+                    if (equated.isEmpty() || own.areSites) {
+                        return Optional.empty();
+                    }
+                    JoinedSites.Matched matched =
+                            JoinedSites.matched(own.relation, others.relation, others.weight, equated, variables);
+                    Binding weight = variables.bind("weight", Reals.times(own.weight, matched.partners()));
+                    var rows = new Project(
+                            matched.rows(), Trees.append(Binding.passThrough(own.relation.columns()), weight));
+                    return Optional.of(withEquated(
+                            new Followed(rows, own.usable, own.rough, weight.variable(), false),
+                            other.columns(),
+                            condition));
+                });
     }
 
     /** Adds those columns of a side that is left out which the join's condition equates with this side's. */
     private Followed withEquated(Followed rows, List<Variable> lost, Scalar condition) {
+        List<Binding> equated = equated(rows, lost, condition);
+        List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.relation.columns()));
+        columns.addAll(equated);
+        return rows.with(new Project(rows.relation, columns), union(rows.usable, Binding.variables(equated)));
+    }
+
+    private List<Binding> equated(Followed rows, List<Variable> lost, Scalar condition) {
         Map<Variable, Binding> equated = new LinkedHashMap<>();
         for (Scalar part : Scalars.conjuncts(condition)) {
             if (part instanceof Call call && call.name().equals("=")) {
@@ -483,9 +522,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                 }
             }
         }
-        List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.relation.columns()));
-        columns.addAll(equated.values());
-        return rows.with(new Project(rows.relation, columns), union(rows.usable, equated.keySet()));
+        return List.copyOf(equated.values());
     }
 
     private List<Scalar> usableParts(@Nullable Scalar condition, Set<Variable> usable) {

@@ -99,6 +99,14 @@ record GroupAggregates(ScalarReader reader) {
                         : part);
     }
 
+    /** Absent groups leave a sum of totals fair. Any other aggregate of groups may be far off for the lack of them. */
+    Exposure exposureOf(Aggregate aggregate) {
+        return dependsOnGrouping(aggregate)
+                        && reader.nested().scaling().absentGroups().mayBeAmong(reader.input(), aggregate.children())
+                ? Exposure.ABSENT_GROUPS
+                : Exposure.OPERANDS;
+    }
+
     boolean dependsOnGrouping(Aggregate aggregate) {
         return !isSumOfTotals(aggregate)
                 && !carriesLabel(aggregate)

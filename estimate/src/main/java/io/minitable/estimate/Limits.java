@@ -2,6 +2,7 @@ package io.minitable.estimate;
 
 import io.minitable.estimate.ValueKind.Bound;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -50,8 +51,23 @@ final class Limits {
                 }
             }
             case Project project -> define(project.bindings());
-            case Aggregation groups -> define(groups.keys());
+            case Aggregation groups -> {
+                define(groups.keys());
+                groups.aggregates().forEach(this::defineByOperand);
+            }
+            case Relation.Windowing windowing -> windowing.windows().forEach(this::defineByOperand);
             default -> {}
+        }
+    }
+
+    /** A function that picks one of its operand's values, or takes their mean, stays within their limits. A default of {@code lag} may not. */
+    private void defineByOperand(Binding fold) {
+        Scalar.Aggregate function = Aggregates.functionOf(fold.value());
+        String name = function.name();
+        if ((Figures.PICKING.contains(name) || Figures.picksFromGroup(name) || name.equals("avg"))
+                && function.side() == Side.ESTIMATE
+                && function.arguments().size() < 3) {
+            definitions.put(fold.variable(), Scalars.cast(function.arguments().getFirst(), function.type()));
         }
     }
 

@@ -5,7 +5,6 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -14,18 +13,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the figures that no formula has an interval for, whatever the query's shape. Under {@code best} they take one from halves of the sample.
- *
- * <p>Halves show only the noise of rows that were sampled. So they never replace what allows for the others: the tail of a stored
- * column, the bounds of a distinct count, or the refusal to aggregate groups of which some may be absent.
+ * {@link AllowedBounds} says which of them may.
  */
 public final class MissingIntervals {
     private static final String MARKER = "minitable_no formula";
 
-    private final Set<Scalar> amounts = new HashSet<>();
-    private final Set<Scalar> untracked = new HashSet<>();
+    private MissingIntervals() {}
 
     /**
      * Positions among the answer's columns.
@@ -42,24 +39,17 @@ public final class MissingIntervals {
         return new Call(MARKER, List.of(), type);
     }
 
+    static boolean isMarker(Scalar value) {
+        return Logic.isCall(value, MARKER);
+    }
+
     static Relation opened(Relation query) {
-        return Trees.replaceIfAny(query, part -> Logic.isCall(part, MARKER) ? new Constant(null, part.type()) : part);
+        return Trees.replaceIfAny(query, part -> isMarker(part) ? new Constant(null, part.type()) : part);
     }
 
-    /** Notes an aggregate of sampled rows that one unsampled row could dominate. */
-    void noteAmounts(Aggregate estimate) {
-        amounts.add(estimate);
-    }
-
-    /** The bound of such an aggregate, if no stored column shows its outliers. */
-    Scalar untrackedBound(Aggregate bound) {
-        untracked.add(bound.withSide(Scalar.Side.ESTIMATE));
-        return bound(bound.type());
-    }
-
-    /** Among these estimated columns of the rows. */
-    Columns among(List<Integer> estimated, Relation rows) {
-        if (!Trees.containsScalar(rows, part -> Logic.isCall(part, MARKER))) {
+    /** Among the columns of the rewritten rows. The test says whether halves may measure the one at a position. */
+    static Columns among(Relation rows, IntPredicate isMeasurable) {
+        if (!Trees.containsScalar(rows, MissingIntervals::isMarker)) {
             return Columns.NONE;
         }
         var dependencies = new Dependencies(rows);
@@ -68,19 +58,13 @@ public final class MissingIntervals {
         for (int position = 0; position < rows.columns().size(); position++) {
             Variable column = rows.columns().get(position);
             Set<Scalar> parts = dependencies.of(List.of(column), _ -> false);
-            if (parts.stream().anyMatch(part -> Logic.isCall(part, MARKER))) {
+            if (parts.stream().anyMatch(MissingIntervals::isMarker)) {
                 open.add(position);
-            } else if (estimated.contains(position)
-                    && Numbers.isNumber(column.type())
-                    && parts.stream().noneMatch(this::isBeyondHalves)) {
+            } else if (Numbers.isNumber(column.type()) && isMeasurable.test(position)) {
                 measured.add(position);
             }
         }
         return open.isEmpty() || measured.isEmpty() ? Columns.NONE : new Columns(open, measured);
-    }
-
-    private boolean isBeyondHalves(Scalar part) {
-        return Formula.is(part) || Variant.isBound(part) || (amounts.contains(part) && !untracked.contains(part));
     }
 
     /** The rows, with the probe that finds each of them in the halves by its labels. Two hashes of those tell 268 million rows apart. */

@@ -92,11 +92,17 @@ final class RowAggregates {
 
     /** Whether each of a group's rows was drawn by itself. */
     private boolean areIndependent() {
-        return input.key()
-                .isUniqueWithin(
-                        aggregation.groupingSets().isEmpty()
-                                ? keys.stream().map(Binding::value).toList()
-                                : List.of());
+        return input.key().isUniqueWithin(sharedInGroups());
+    }
+
+    private List<Scalar> sharedInGroups() {
+        return aggregation.groupingSets().isEmpty()
+                ? keys.stream().map(Binding::value).toList()
+                : List.of();
+    }
+
+    Exposure exposureOf(Aggregate aggregate) {
+        return Exposure.of(aggregate, input, sharedInGroups(), scaling);
     }
 
     /** Whether the copies that {@code unnest} makes of a row may well fall into different groups, as those for its tags do. */
@@ -222,12 +228,7 @@ final class RowAggregates {
                     Meaning.STATISTIC);
         }
         Variable value = aggregates.add(aggregate);
-        if (addsUpAmounts(aggregate)
-                || !(Set.of("count", "sum", "avg").contains(name)
-                        || Aggregates.quantileOf(aggregate).isPresent())) {
-            scaling.missingIntervals().noteAmounts(aggregate);
-        }
-        if (scaling.hasSitesOfAnySize(input.relation()) && (addsUpAmounts(aggregate) || !areIndependent())) {
+        if (exposureOf(aggregate) == Exposure.LARGE_SITES) {
             scaling.note(Caveat.SITE_TOTALS);
         }
         if (ScaleAggregates.TOTALS.contains(name)) {
@@ -250,17 +251,26 @@ final class RowAggregates {
         return isConstant ? new Read(read.scalar(), read.meaning().with(Monotonicity.CONSTANT)) : read;
     }
 
-    /** The estimate of a total or a mean, checked as an {@link Extrapolation} if a site counts in it by its size. */
+    /** The estimate of a total or a mean. It is checked as an {@link Extrapolation} if it is a distinct count of sites, or if a site counts in it by its size. */
     private Scalar checkedAcrossSites(Aggregate aggregate, Scalar estimate) {
-        if (!isBare() || !scaling.hasSitesOfAnySize(input.relation()) || !weighsSitesBySize(aggregate)) {
+        if (!isBare() || !scaling.hasSitesOfAnySize(input.relation())) {
             return estimate;
         }
-        Function<Side, Scalar> bound = side -> bounds().of(aggregate.withSide(side), areIndependent());
-        Scalar isBounded = Logic.any(
-                Logic.isNull(estimate),
-                countsEachSiteOnce(aggregate),
-                Extrapolation.isWithinTwofold(bound.apply(Side.LOW), estimate, bound.apply(Side.HIGH)));
-        return Extrapolation.checked(estimate, isBounded, isOfWholeTable());
+        Function<Side, Scalar> bound = side -> bounds().of(aggregate.withSide(side), true);
+        if (SiteBySite.isCountOfSites(aggregate) && areIndependent()) {
+            return checkedCountOfSites(estimate, bound);
+        } else if (!Extrapolation.weighsSitesBySize(aggregate, input, sharedInGroups(), scaling)) {
+            return estimate;
+        }
+        Scalar isBounded = areIndependent() && Numbers.isNumber(aggregate.type()) && Trees.isMovable(aggregate)
+                ? Logic.any(countsEachSiteOnce(aggregate), Extrapolation.isWithinTwofold(bound, estimate))
+                : Logic.FALSE;
+        return Extrapolation.checked(estimate, Logic.any(Logic.isNull(estimate), isBounded), isOfWholeTable());
+    }
+
+    private Scalar checkedCountOfSites(Scalar estimate, Function<Side, Scalar> bound) {
+        scaling.note(Caveat.SITE_COUNTS);
+        return Extrapolation.checkedCountOfSites(estimate, bound, isOfWholeTable());
     }
 
     /**
@@ -278,18 +288,6 @@ final class RowAggregates {
         }
         Scalar size = Reals.call("abs", total.arguments().getFirst());
         return Reals.compare(aggregates.add(Aggregates.call("max", total.filter(), SqlType.DOUBLE, size)), "<=", 1);
-    }
-
-    /** A count of sites does not, nor does the mean of their own means or shares. */
-    private boolean weighsSitesBySize(Aggregate aggregate) {
-        return addsUpAmounts(aggregate)
-                && areIndependent()
-                && Numbers.isNumber(aggregate.type())
-                && Trees.isMovable(aggregate)
-                && (aggregate.name().equals("sum")
-                        || scaling.inquiry()
-                                .figures()
-                                .isTotal(aggregate.arguments().getFirst()));
     }
 
     /** Whether its figures are estimates that no bounds come with. */
@@ -365,16 +363,19 @@ final class RowAggregates {
                     count.order(),
                     count.side(),
                     count.type());
+            Function<Side, Scalar> bound = side -> repeatSites() && !input.key().isNamedBy(counted)
+                    ? MissingIntervals.bound(count.type())
+                    : bounds().count(ofKeys.withSide(side));
+            Scalar seen = aggregates.add(ofKeys.withSide(Side.ESTIMATE));
+            if (!isEstimate) {
+                return new Read(capped(bound.apply(count.side()), counted, seen), Meaning.STATISTIC);
+            }
+            Scalar total = capped(scaling.scale("count", seen), counted, seen);
             return new Read(
-                    capped(
-                            isEstimate
-                                    ? scaling.scale("count", aggregates.add(ofKeys))
-                                    : repeatSites() && !input.key().isNamedBy(counted)
-                                            ? MissingIntervals.bound(count.type())
-                                            : bounds().count(ofKeys),
-                            counted,
-                            aggregates.add(ofKeys.withSide(Side.ESTIMATE))),
-                    isEstimate ? new Meaning(Kind.TOTAL, scaling.oneRow()) : Meaning.STATISTIC);
+                    isBare() && scaling.hasSitesOfAnySize(input.relation())
+                            ? checkedCountOfSites(total, side -> capped(bound.apply(side), counted, seen))
+                            : total,
+                    new Meaning(Kind.TOTAL, scaling.oneRow()));
         }
         if (isEstimate) {
             scaling.note(Caveat.DISTINCT);
@@ -399,7 +400,7 @@ final class RowAggregates {
         Scalar isBounded = Logic.any(
                 Reals.compare(aggregates.add(SampleAggregates.valuesSeen(once, 1)), "=", 0),
                 Reals.compare(seen, "=", 0),
-                Extrapolation.isWithinTwofold(value.apply(Side.LOW), estimate, value.apply(Side.HIGH)));
+                Extrapolation.isWithinTwofold(value, estimate));
         return new Read(Extrapolation.checked(estimate, isBounded, isOfWholeTable()), meaning);
     }
 

@@ -241,8 +241,10 @@ final class ScaleAggregates {
     private Read estimate(Binding binding, boolean isExact, boolean mergesRows, RowAggregates ofRows) {
         Aggregate written = (Aggregate) binding.value();
         if (written.name().equals("grouping")) {
+            scaling.allowedBounds().declare(binding.variable(), Exposure.OPERANDS);
             return new Read(aggregates.add(written), Meaning.EXACT);
-        } // A number that is made of many rows or groups allows for a few that are in doubt.
+        }
+        // A number that is made of many rows or groups allows for a few that are in doubt.
         boolean isCounting = !input.key().isUniqueOn(List.of()) && Numbers.isNumber(written.type());
         Read read = (isCounting ? reader.counting() : reader).read(written, Claims.BOTH);
         Meaning operands = read.meaning();
@@ -266,12 +268,14 @@ final class ScaleAggregates {
         if (isComparable(written, operands, isOfRows)) {
             compared.put(binding.variable(), TOTALS.contains(written.name()));
         }
+        scaling.allowedBounds()
+                .declare(binding.variable(), isOfRows ? ofRows.exposureOf(aggregate) : ofGroups.exposureOf(written));
         Read result;
         if (isOfRows) {
             RowAggregates.check(written, reader);
 
             result = written.side() != Side.ESTIMATE && restsOnEstimates(operands)
-                    ? openSide(written, false)
+                    ? openSide(written)
                     : ofRows.estimate(aggregate);
         } else {
             result = isExact && !operands.kind().isEstimate()
@@ -309,11 +313,8 @@ final class ScaleAggregates {
                 && (operands.kind().isEstimate() || hasEstimatedKey || scaling.isPickedByEstimate(input.relation()));
     }
 
-    /** Absent groups leave a sum of totals fair. Any other aggregate of groups may be far off for the lack of them, in every half alike. */
-    private static Read openSide(Aggregate bound, boolean mayLackGroups) {
-        return new Read(
-                mayLackGroups ? new Constant(null, bound.type()) : MissingIntervals.bound(bound.type()),
-                Meaning.STATISTIC);
+    private static Read openSide(Aggregate bound) {
+        return new Read(MissingIntervals.bound(bound.type()), Meaning.STATISTIC);
     }
 
     /** An extreme or a distinct count of rows moves with the rate anyway, and a mean of them by chance alone. */
@@ -344,9 +345,7 @@ final class ScaleAggregates {
                     : new Read(Numbers.stored(sumOf(support, aggregate.filter()), SqlType.BIGINT), Meaning.STATISTIC);
         }
         if (aggregate.side() != Side.ESTIMATE && !scaling.rate().isWhole()) {
-            return openSide(
-                    aggregate,
-                    !ofGroups.isSumOfTotals(written) && scaling.absentGroups().mayBeAmong(input, written.children()));
+            return openSide(aggregate);
         }
         Meaning meaning = Meaning.STATISTIC;
         if (ofGroups.isSumOfTotals(written)) {

@@ -69,8 +69,10 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             if (isOverAllRows(window)) {
                 scaling.noteUniform(binding.variable());
             }
-            columns.add(
-                    new Binding(binding.variable(), isUnbounded ? new Constant(null, window.type()) : result.scalar()));
+            scaling.allowedBounds().declare(binding.variable(), exposureOf(window));
+            columns.add(new Binding(
+                    binding.variable(),
+                    isUnbounded ? new Constant(null, window.type()) : checkedAcrossSites(window, result.scalar())));
             meanings.put(
                     binding.variable(),
                     result.meaning()
@@ -89,6 +91,25 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             rows = probed(rows, binding.variable(), (Window) binding.value());
         }
         return input.with(rows).withMeanings(meanings);
+    }
+
+    private Exposure exposureOf(Window window) {
+        if (!hasAllRows(window) && reader.input().shape().isRows()) {
+            return Exposure.of(window.function(), reader.input(), sharedBy(window), scaling);
+        }
+        return summarizesGroups(window) ? new GroupAggregates(reader).exposureOf(window.function()) : Exposure.OPERANDS;
+    }
+
+    /** No formula bounds a window of sampled rows. So one in which a site counts by its size is an unbounded {@link Extrapolation}. */
+    private Scalar checkedAcrossSites(Window window, Scalar estimate) {
+        if (scaling.rate().isWhole()
+                || exposureOf(window) != Exposure.LARGE_SITES
+                || isMoving(window, Shape.ROWS)
+                || !Extrapolation.weighsSitesBySize(window.function(), reader.input(), sharedBy(window), scaling)) {
+            return estimate;
+        }
+        scaling.note(Caveat.SITE_TOTALS);
+        return scaling.allowedBounds().areAskedFor() ? estimate : Extrapolation.checked(estimate, Logic.FALSE, false);
     }
 
     /** Whether it aggregates the estimates of all the groups of a partition, or of all up to here. */
@@ -240,7 +261,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         return window.partition().isEmpty() && aggregatesAll(window);
     }
 
-    private static boolean aggregatesAll(Window window) {
+    static boolean aggregatesAll(Window window) {
         return window.order().isEmpty()
                 && window.frame() == null
                 && !POSITIONAL.contains(window.function().name())

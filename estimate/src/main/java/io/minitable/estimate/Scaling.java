@@ -43,25 +43,27 @@ final class Scaling {
     private final Set<Variable> supports = new HashSet<>();
     private final Map<Variable, Grouping> groupings = new HashMap<>();
     private final Set<Scan> lookups = new HashSet<>();
+    private final Set<Scan> fannedOut = new HashSet<>();
     private final Set<Set<Scan>> sampledTogether = new HashSet<>();
     private final Set<Scalar> estimatedPicks = new HashSet<>();
     private final Set<Variable> uniform = new HashSet<>();
 
     private final NullsInLists nullsInLists = new NullsInLists();
-    private final MissingIntervals missingIntervals = new MissingIntervals();
+    private final AllowedBounds allowedBounds;
     private final GroupOrigins origins = new GroupOrigins(this);
     private final Kinds kinds;
     private final Borrowed borrowed;
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
-    Scaling(Variables variables, Rate rate, Inquiry inquiry, boolean rounds) {
+    Scaling(Relation query, Variables variables, Rate rate, Inquiry inquiry, boolean rounds) {
         this.variables = variables;
         this.rate = rate;
         this.weight =
                 BigDecimal.ONE.divide(rate.fraction(), MathContext.DECIMAL64).stripTrailingZeros();
         this.inquiry = inquiry;
         this.rounds = rounds;
+        this.allowedBounds = new AllowedBounds(query, inquiry);
         this.kinds = new Kinds(inquiry);
         this.borrowed = new Borrowed(variables);
     }
@@ -87,8 +89,8 @@ final class Scaling {
         return nullsInLists;
     }
 
-    MissingIntervals missingIntervals() {
-        return missingIntervals;
+    AllowedBounds allowedBounds() {
+        return allowedBounds;
     }
 
     Borrowed borrowed() {
@@ -171,6 +173,15 @@ final class Scaling {
     void noteTogether(Lineage one, Lineage other) {
         sampledTogether.add(
                 Stream.of(one, other).flatMap(side -> rowScans(side.relation())).collect(Collectors.toSet()));
+    }
+
+    /** Notes that a join gives each of these sampled rows a copy for any number of a table's rows. */
+    void noteFanOut(Lineage rows) {
+        rowScans(rows.relation()).forEach(fannedOut::add);
+    }
+
+    boolean hasFanOut(Relation rows) {
+        return rowScans(rows).anyMatch(fannedOut::contains);
     }
 
     boolean hasSitesOfAnySize(Relation rows) {

@@ -5,7 +5,6 @@ import io.minitable.estimate.SitePlanner.Way;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
-import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -28,14 +27,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the first aggregation across sites. Each figure is taken from the sample that suits it. Where that is one by site, each site's rows
- * are first added up, so that a site is one row of each group, and its bounds and checks are those of any sampled row.
+ * Plans the first aggregation across sites. Each figure is taken from the sample that suits it. Where that is one by site, it is added
+ * up {@link SiteBySite}.
  *
  * <pre>
  * Aggregation[day; count(*), count(DISTINCT host)](docs)
@@ -49,9 +47,17 @@ final class SiteAggregates {
     private final Variables variables;
     private final Map<Source, Aggregates> parts = new LinkedHashMap<>();
 
-    /** Rows and what their groups are made of. They have a {@code site} if they are sampled by one. */
+    /**
+     * Rows and what their groups are made of. They have a {@code site} if they are sampled by one.
+     *
+     * @param isAsWritten whether its figures are those that {@link SiteBySite} cannot add up, and that must not keep the others from it
+     */
     private record Source(
-            Relation rows, List<Binding> keys, @Nullable RowKey site) {}
+            Relation rows, List<Binding> keys, @Nullable RowKey site, boolean isAsWritten) {
+        Source(Relation rows, List<Binding> keys, @Nullable RowKey site) {
+            this(rows, keys, site, false);
+        }
+    }
 
     /**
      * @param ways each has the aggregation over its own rows, and the key of those
@@ -102,7 +108,7 @@ final class SiteAggregates {
                         .toList());
     }
 
-    /** A group that has sampled rows and no sampled site still has one site, though perhaps none that passes a filter. */
+    /** A group that has sampled rows and no sampled site still has one site, though perhaps none that passes a filter. That only gives it a place in an order, and {@link Extrapolation} does not show it. */
     private Scalar filledIn(Scalar figure) {
         for (var part : parts.entrySet()) {
             if (parts.size() > 1
@@ -110,8 +116,8 @@ final class SiteAggregates {
                     && part.getKey().site != null
                     && Trees.definitions(part.getValue().bindings()).get(figure) instanceof Aggregate count
                     && count.name().equals("count")) {
-                boolean countsAll =
-                        count.filter() == null && count.arguments().stream().allMatch(Variable.class::isInstance);
+                boolean countsAll = SiteBySite.isCountOfSites(count)
+                        || (count.filter() == null && count.arguments().stream().allMatch(Variable.class::isInstance));
                 return Scalars.call("coalesce", figure, Numbers.whole(countsAll ? 1 : 0));
             }
         }
@@ -157,7 +163,10 @@ final class SiteAggregates {
                         && Set.of("sum", "avg", "max").contains(figure.name())
                 ? ofAllTotals(figure, sourceOf(way))
                 : Optional.empty();
-        return ofTotals.orElseGet(() -> add(sourceOf(way), figure));
+        Source source = sourceOf(way);
+        boolean isApart = !Trees.containsScalar(plain, Scalars::isVolatile)
+                && new SiteBySite(way.key(), variables).isHinderedBy(figure, (Aggregation) way.rows());
+        return ofTotals.orElseGet(() -> add(new Source(source.rows, source.keys, source.site, isApart), figure));
     }
 
     /**
@@ -196,17 +205,13 @@ final class SiteAggregates {
                         Binding.mapAll(keys, key -> Trees.substitute(key, Trees.definitions(bySite.keys()))),
                         null),
                 total);
+        Aggregate count = SiteBySite.countOfSites(
+                Objects.requireNonNull(sites.site).parts().stream()
+                        .map(KeyPart::value)
+                        .toList(),
+                Logic.not(Logic.isNull(figure.arguments().getFirst())));
         return Optional.of(Scalars.cast(
-                figure.name().equals("sum") ? sum : quotient(sum, add(sites, countOf(figure))), figure.type()));
-    }
-
-    private static Aggregate countOf(Aggregate figure) {
-        return Aggregates.call(
-                "count", figure.filter(), SqlType.BIGINT, figure.arguments().toArray(Scalar[]::new));
-    }
-
-    private static Scalar quotient(Scalar sum, Scalar count) {
-        return Scalars.call("/", Numbers.asDouble(sum), Scalars.call("nullif", Numbers.asDouble(count), Reals.ZERO));
+                figure.name().equals("sum") ? sum : SiteBySite.quotient(sum, add(sites, count)), figure.type()));
     }
 
     /** The groups are those of the sample of rows, which lacks fewer. */
@@ -265,75 +270,6 @@ final class SiteAggregates {
                                 ? Trees.substitute(figure, renaming)
                                 : figure));
         RowKey site = source.site;
-        return site == null
-                        || !groups.groupingSets().isEmpty()
-                        || site.isUniqueWithin(
-                                source.keys.stream().map(Binding::value).toList())
-                ? groups
-                : siteBySite(groups, site).orElse(groups);
-    }
-
-    /** Empty if some figure cannot be put together from each site's, as a percentile of rows cannot. */
-    private Optional<Relation> siteBySite(Aggregation groups, RowKey site) {
-        var within = new Aggregates(variables);
-        var across = new Aggregates(variables);
-        List<Binding> results = new ArrayList<>();
-        for (Binding figure : groups.aggregates()) {
-            Scalar merged = merged(
-                    (Aggregate) figure.value(),
-                    site,
-                    within,
-                    across,
-                    groups.keys().isEmpty());
-            if (merged == null) {
-                return Optional.empty();
-            }
-            results.add(new Binding(figure.variable(), merged));
-        }
-        List<Binding> inner = new ArrayList<>();
-        List<Binding> outer = new ArrayList<>();
-        for (Binding key : groups.keys()) {
-            inner.add(
-                    key.value().equals(key.variable())
-                            ? key
-                            : variables.bind(key.variable().name(), key.value()));
-            outer.add(new Binding(key.variable(), inner.getLast().variable()));
-        }
-        site.parts().forEach(part -> inner.add(variables.bind("site", part.value())));
-        return Optional.of(across.over(
-                new Aggregation(groups.input(), inner, List.of(), within.bindings()), outer, List.of(), results));
-    }
-
-    private static @Nullable Scalar merged(
-            Aggregate figure, RowKey site, Aggregates within, Aggregates across, boolean mayBeEmpty) {
-        BiFunction<String, Aggregate, Scalar> ofEach =
-                (function, own) -> across.add(Aggregates.call(function, null, own.type(), within.add(own)));
-        Function<String, Scalar> sitesWithAny = function -> across.add(Aggregates.call(
-                function, Scalars.call(">", within.add(countOf(figure)), Numbers.whole(0)), SqlType.BIGINT));
-        return switch (figure.name()) {
-            case String name when RowAggregates.EXTREMES.contains(name) -> ofEach.apply(name, figure);
-            case ScaleAggregates.SAMPLE_ROWS -> sitesWithAny.apply(figure.name());
-            case "count" -> {
-                if (figure.distinct() && site.isNamedBy(figure.arguments().getFirst())) {
-                    yield sitesWithAny.apply("count");
-                } else if (figure.distinct() && !site.followsFrom(figure.arguments())) {
-                    yield null;
-                }
-                Scalar sum = ofEach.apply("sum", figure);
-                yield mayBeEmpty ? Scalars.call("coalesce", sum, Numbers.whole(0)) : sum;
-            }
-            case String _ when figure.distinct() || !Numbers.isNumber(figure.type()) -> null;
-            case "sum" -> ofEach.apply("sum", figure);
-            case "avg" -> {
-                Aggregate sum = Aggregates.call(
-                        "sum",
-                        figure.filter(),
-                        SqlType.DOUBLE,
-                        Numbers.asDouble(figure.arguments().getFirst()));
-                yield Scalars.cast(
-                        quotient(ofEach.apply("sum", sum), ofEach.apply("sum", countOf(figure))), figure.type());
-            }
-            default -> null;
-        };
+        return site == null || source.isAsWritten ? groups : new SiteBySite(site, variables).apply(groups);
     }
 }

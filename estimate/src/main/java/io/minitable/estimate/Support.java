@@ -108,12 +108,12 @@ final class Support extends Companions {
         Widened inner = of(value.relation(), Set.copyOf(value.relation().columns()));
         return inner.companions().isEmpty()
                 ? Optional.empty()
-                : Optional.of(orMissing(
+                : Optional.of(Numbers.orZero(
                         new Subquery(SubqueryKind.SCALAR, List.of(), "", after(List.of(), inner), SqlType.BIGINT)));
     }
 
     @Override
-    Scalar orMissing(Scalar rows) {
+    Scalar orMissing(Scalar rows, Relation padded) {
         return Numbers.orZero(rows);
     }
 
@@ -135,7 +135,7 @@ final class Support extends Companions {
             Widened below = over(input, aggregate == null ? List.of(column.value()) : operandsOf(aggregate));
             if (!isOfRows && !below.companions().isEmpty()) {
                 input = below.rows();
-                companions.add(orMissing(added.add(Aggregates.call(
+                companions.add(Numbers.orZero(added.add(Aggregates.call(
                         "sum", aggregate == null ? null : aggregate.filter(), SqlType.BIGINT, below.least()))));
             }
         }

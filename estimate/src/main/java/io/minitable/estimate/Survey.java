@@ -2,6 +2,7 @@ package io.minitable.estimate;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -76,6 +77,20 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
         Binding number = variables.bind("value", Numbers.stored(value, SqlType.DOUBLE));
         return Optional.<Relation>of(new Project(rows.scan(), List.of(number, variables.bind("weight", rows.weight()))))
                 .filter(_ -> rows.columns().containsAll(Trees.variables(value)));
+    }
+
+    /** The test whether the value is infinite or NaN in a row of the tails. Empty as above. */
+    Optional<Scalar> hasNonFinite(Findings findings, Variables variables) {
+        return overTails(findings, variables).map(rows -> {
+            Binding largest = variables.bind(
+                    "largest",
+                    Scalars.aggregate("max", Reals.call("abs", rows.columns().getFirst())));
+            var all = new Relation.Aggregation(rows, List.of(), List.of(), List.of(largest));
+            return Reals.compare(
+                    new Scalar.Subquery(Scalar.SubqueryKind.SCALAR, List.of(), "", all, SqlType.DOUBLE),
+                    ">",
+                    Double.MAX_VALUE);
+        });
     }
 
     private static Scalar restricted(Scalar value, Scalar condition) {

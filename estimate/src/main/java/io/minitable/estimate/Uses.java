@@ -1,5 +1,6 @@
 package io.minitable.estimate;
 
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -25,7 +26,7 @@ final class Uses {
 
     /** The aggregates that may decide which groups the answer has. */
     static Set<Scalar> decidingAggregates(Relation query) {
-        Set<Variable> used = columnsIn(query, Optional.empty());
+        Set<Variable> used = columnsIn(query, Optional.empty(), true);
         return Trees.operators(query).stream()
                 .flatMap(operator ->
                         operator instanceof Aggregation groups ? groups.aggregates().stream() : Stream.empty())
@@ -36,10 +37,15 @@ final class Uses {
 
     /** The columns that decide something, or that the answer shows by a way that no {@linkplain Companions companion} takes. The order of its own top list does not count. */
     static Set<Variable> columnsIn(Relation query) {
-        return columnsIn(query, topListOf(query));
+        return columnsIn(query, topListOf(query), true);
     }
 
-    private static Set<Variable> columnsIn(Relation query, Optional<Limit> outermost) {
+    /** The same, without those that only conditions, limits and windows use. A window that shows another row's value still counts. */
+    static Set<Variable> passedOnIn(Relation query) {
+        return columnsIn(query, topListOf(query), false);
+    }
+
+    private static Set<Variable> columnsIn(Relation query, Optional<Limit> outermost, boolean countsPicks) {
         Set<Variable> used = new HashSet<>();
         for (Relation operator : Trees.operators(query).reversed()) {
             Relation _ = Trees.mapSubqueries(operator, inner -> {
@@ -58,7 +64,8 @@ final class Uses {
                                     Companions.isUnionAll(set)
                                             ? Companions.inBranch(set, branch, used)
                                             : branch.columns()));
-                case Limit limit when !outermost.equals(Optional.of(limit)) -> used.addAll(rankOf(limit));
+                case Limit limit
+                when countsPicks && !outermost.equals(Optional.of(limit)) -> used.addAll(rankOf(limit));
                 case Join join -> {
                     used.addAll(Trees.variables(join.condition()));
                     used.addAll(Trees.outerVariables(join.right()));
@@ -66,6 +73,14 @@ final class Uses {
                 case Limit _, Sort _ -> {}
                 case Filter _ when Probe.at(operator).isPresent() -> {}
                 case Filter _ when CommonUse.at(operator).isPresent() -> used.addAll(operator.columns());
+                case Filter _ when !countsPicks -> {}
+                case Relation.Windowing windowing
+                when !countsPicks ->
+                    windowing.windows().stream()
+                            .filter(window -> used.contains(window.variable())
+                                    || Figures.PICKING.contains(Aggregates.functionOf(window.value())
+                                            .name()))
+                            .forEach(window -> used.addAll(Trees.variables(window.value())));
                 default -> used.addAll(Trees.variables(operator.scalars()));
             }
         }

@@ -37,9 +37,10 @@ enum EasedJudge {
             "blanks.forEach((column, rows) ->",
             "Map.<Integer, BitSet>of().forEach((column, rows) ->"),
     ANY_FEW_CELLS_WILL_DO("rough", "far off", "query.execute.FigureErrors", "filter(_ -> isMostLeft &&", "filter(_ ->"),
-    HALVES_IN_PLACE_OF_TAILS("rough", "miss their limit", "estimate.MissingIntervals", "amounts.add(estimate);", ""),
+    HALVES_IN_PLACE_OF_TAILS("rough", "miss their limit", "estimate.Exposure", "return OUTLIERS;", "return FEW_ROWS;"),
     HALVES_DESPITE_ABSENT_GROUPS(
-            "rough", "far off", "estimate.ScaleAggregates", "mayLackGroups ? new Constant", "false ? new Constant"),
+            "rough", "far off", "estimate.GroupAggregates", "? Exposure.ABSENT_GROUPS", "? Exposure.OPERANDS"),
+    SITES_OF_ANY_SIZE_AS_ROWS("sites", "off twofold", "estimate.Exposure", "return LARGE_SITES;", "return FEW_ROWS;"),
     HALVES_WITH_THE_NORMAL_QUANTILE(
             "halves",
             "that hold",

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EstimatesGate {
     static final List<String> SECTIONS = List.of("fair", "biased", "intervals", "panels", "rough", "halves");
+
+    /** Those about {@link Giants}. Each of their forms must keep the limits by itself. */
+    static final List<String> HARD_SECTIONS = List.of("sites", "giants", "ratios", "even");
 
     private static final String RATE = "10%";
 
@@ -108,20 +112,29 @@ public final class EstimatesGate {
     /** The source's answers, by the query's text. */
     static Map<String, Map<Object, List<Double>>> exactAnswers(Path directory) {
         Map<String, Map<Object, List<Double>>> answers = new HashMap<>();
-        try (LocalTables tables = Shops.drawn(0, directory)) {
-            SECTIONS.stream()
-                    .flatMap(section -> questions(section).stream())
-                    .forEach(sql -> answers.put(sql, byKey(tables.run(sql, null, 1))));
+        for (List<String> sections : List.of(SECTIONS, HARD_SECTIONS)) {
+            try (LocalTables tables = tablesOf(sections, 0, directory)) {
+                sections.stream()
+                        .flatMap(section -> questions(section).stream())
+                        .forEach(sql ->
+                                answers.put(sql, byKey(tables.run(sql, sql.contains("_history") ? "100%" : null, 1))));
+            }
         }
         return answers;
     }
 
-    /** One line for each limit, which begins with {@code passes} or {@code FAILS}. */
+    private static LocalTables tablesOf(List<String> sections, int draw, Path directory) {
+        return HARD_SECTIONS.containsAll(sections)
+                ? Giants.drawn(draw, directory.resolve("giants-" + draw))
+                : Shops.drawn(draw, directory.resolve("shops-" + draw));
+    }
+
+    /** One line for each limit, which begins with {@code passes} or {@code FAILS}. The sections must be about the same tables. */
     public static List<String> verdicts(
             List<String> sections, int draws, Map<String, Map<Object, List<Double>>> exact, Path directory) {
         var gate = new EstimatesGate(exact);
         for (int draw = 1; draw <= draws; draw++) {
-            try (LocalTables tables = Shops.drawn(draw, directory.resolve("draw-" + draw))) {
+            try (LocalTables tables = tablesOf(sections, draw, directory)) {
                 sections.forEach(section -> questions(section).forEach(sql -> gate.ask(section, sql, tables)));
             }
         }
@@ -137,6 +150,12 @@ public final class EstimatesGate {
             case "panels" -> askPanel(sql, false, tables);
             case "rough" -> askPanel(sql, true, tables);
             case "halves" -> askHalves(sql, tables);
+            case "sites" -> {
+                askForTwofold(sql, tables);
+                askHard(sql, true, tables);
+            }
+            case "giants", "ratios" -> askHard(sql, section.equals("giants"), tables);
+            case "even" -> askEven(sql, tables);
             default -> throw new IllegalArgumentException(section);
         }
     }
@@ -186,9 +205,49 @@ public final class EstimatesGate {
         return new LocalAutomaticRate(tables, List.of(Rate.parse("1%"), Rate.parse(RATE)));
     }
 
+    private void askForTwofold(String sql, LocalTables tables) {
+        unlessRefused(() -> byKey(tables.choosing(sql, RATE))).orElse(Map.of()).forEach((key, figures) -> {
+            double times = figures.getFirst() / exact.get(sql).get(key).getFirst();
+            if (!figures.getFirst().isNaN()) {
+                share("figures that are off twofold, of " + sql, 0, MOST_FIGURES_OFF)
+                        .count(times < 0.5 || times > 2);
+            }
+        });
+    }
+
+    private void askHard(String sql, boolean mayBeTotal, LocalTables tables) {
+        for (boolean isBest : List.of(false, true)) {
+            Optional<?> _ =
+                    askAutomatically(sql, isBest, mayBeTotal, "figures that miss their limit, of " + sql, tables);
+        }
+    }
+
+    /** These keep the hard sections from being passed by refusing their forms. */
+    private void askEven(String sql, LocalTables tables) {
+        share("forms that are useful at a fixed rate, of " + sql, LEAST_CLOSED, 1)
+                .count(unlessRefused(() -> byKey(tables.choosing(sql, RATE)))
+                        .filter(given -> isUseful(given, sql, NEAR))
+                        .isPresent());
+        share("forms that are useful under best", LEAST_USEFUL_UNDER_BEST, 1)
+                .count(askAutomatically(sql, true, true, "figures that miss their limit, of " + sql, tables)
+                        .filter(given -> isUseful(given, sql, USEFUL_ERROR))
+                        .isPresent());
+    }
+
     private void askPanel(String sql, boolean isBest, LocalTables tables) {
         String under = isBest ? " under best" : "";
-        Optional<Boolean> isUseful = unlessRefused(() -> {
+        Optional<Boolean> isUseful = askAutomatically(
+                        sql, isBest, true, "figures that miss their limit" + under, tables)
+                .map(given -> isUseful(given, sql, USEFUL_ERROR));
+        share("panels that are useful" + under, isBest ? LEAST_USEFUL_UNDER_BEST : LEAST_USEFUL, 1)
+                .count(isUseful.orElse(false));
+        share("panels that are far off" + under, 0, MOST_FAR_OFF).count(!isUseful.orElse(true), sql);
+    }
+
+    /** The answer, unless it is refused. Its figures count for the limit of this name. */
+    private Optional<Map<Object, List<Double>>> askAutomatically(
+            String sql, boolean isBest, boolean mayBeTotal, String limit, LocalTables tables) {
+        return unlessRefused(() -> {
             try (Answer answer = automatic(tables).answer(sql, isBest)) {
                 Map<Object, List<Double>> given = byKey(tables.rowsOf(answer));
                 Predicate<String> says = start -> answer.notices().stream()
@@ -198,14 +257,11 @@ public final class EstimatesGate {
                         given,
                         sql,
                         isRough && isBest ? ROUGHEST : MAX_ERROR,
-                        isRough || says.test("only the leading figures"),
-                        share("figures that miss their limit" + under, 0, MOST_FIGURES_OFF));
-                return isUseful(given, sql, USEFUL_ERROR);
+                        mayBeTotal && (isRough || says.test("only the leading figures")),
+                        share(limit, 0, MOST_FIGURES_OFF));
+                return given;
             }
         });
-        share("panels that are useful" + under, isBest ? LEAST_USEFUL_UNDER_BEST : LEAST_USEFUL, 1)
-                .count(isUseful.orElse(false));
-        share("panels that are far off" + under, 0, MOST_FAR_OFF).count(!isUseful.orElse(true), sql);
     }
 
     /**
@@ -266,8 +322,10 @@ public final class EstimatesGate {
         try {
             return Optional.of(answer.get());
         } catch (MinitableException failure) {
-            if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)
-                    || !String.valueOf(failure.hint()).contains("minitable.sample")) {
+            boolean isRefusal = failure.is(SqlState.FEATURE_NOT_SUPPORTED)
+                    && String.valueOf(failure.hint()).contains("minitable.sample");
+            boolean lacksSample = failure.is(SqlState.NOT_IN_PREREQUISITE_STATE);
+            if (!isRefusal && !lacksSample) {
                 throw failure;
             }
             return Optional.empty();
@@ -296,7 +354,14 @@ public final class EstimatesGate {
                     .filter(part -> part.startsWith("-- " + section + ":"))
                     .findFirst()
                     .orElseThrow();
-            return Splitter.on(';').trimResults().omitEmptyStrings().splitToList(text.replaceAll("--.*", ""));
+            return Splitter.on(';')
+                    .trimResults()
+                    .omitEmptyStrings()
+                    .splitToStream(text.replaceAll("--.*", ""))
+                    .flatMap(sql -> Stream.of("pages", "bare")
+                            .map(table -> sql.replace("{pages}", table))
+                            .distinct())
+                    .toList();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -8,10 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The {@link EstimatesGate} passes, and fails with each {@link EasedJudge} on the same draws. {@code -Dgate.draws} asks for more of them. */
 class EstimatesGateTest {
@@ -24,9 +24,14 @@ class EstimatesGateTest {
         exact = EstimatesGate.exactAnswers(directory);
     }
 
-    @Test
-    void theAnswersAreWithinTheLimits(@TempDir Path directory) {
-        List<String> verdicts = EstimatesGate.verdicts(EstimatesGate.SECTIONS, DRAWS, exact, directory);
+    static List<List<String>> sections() {
+        return List.of(EstimatesGate.SECTIONS, EstimatesGate.HARD_SECTIONS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("sections")
+    void theAnswersAreWithinTheLimits(List<String> sections, @TempDir Path directory) {
+        List<String> verdicts = EstimatesGate.verdicts(sections, DRAWS, exact, directory);
         verdicts.forEach(System.out::println);
         assertThat(verdicts).isNotEmpty().allMatch(verdict -> verdict.startsWith("passes"));
     }

@@ -44,7 +44,15 @@ record LocalAutomaticRate(
                 new ReadSettings.Auto(MAX_ERROR, exactRead == null ? rates.getLast() : null, isBest));
         var context =
                 new QueryContext(settings, null, null, new SeenWatermark(), Requester.UNKNOWN, new Cancellation());
-        return new AutomaticRate(this, panels.recognize(query), rates, context).answer();
+        SampleChoice.Offer offer = tables.offerFor(query, settings);
+        PanelQuery panel = panels.recognize(query);
+        if (!offer.hasSites()) {
+            return new AutomaticRate(this, panel, rates, context).answer();
+        }
+        return SampleChoice.answer(panel, offer, form -> {
+            LocalTables.requireSamples(Origins.storedTables(form.scans()), offer);
+            return new AutomaticRate(this, form, rates, context).answer();
+        });
     }
 
     @Override

@@ -67,6 +67,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,7 +133,18 @@ final class LocalTables implements AutoCloseable {
     }
 
     void create(String name, TableSchema schema, boolean hasSample, Stream<List<@Nullable Object>> rows) {
-        var stored = new Stored(new Table.Stored(name, tables.size() + 1, schema), new TreeMap<>());
+        create(new Table.Stored(name, tables.size() + 1, schema), hasSample, rows);
+    }
+
+    /** The key begins with the time. Unlike a cluster's, it holds all the rows of each time, so that it has exact answers. */
+    void createHistory(String name, TableSchema schema, Stream<List<@Nullable Object>> rows) {
+        create(Table.Stored.history(name, tables.size() + 1, schema), true, rows);
+    }
+
+    private void create(Table.Stored table, boolean hasSample, Stream<List<@Nullable Object>> rows) {
+        String name = table.name();
+        TableSchema schema = table.schema();
+        var stored = new Stored(table, new TreeMap<>());
         rows.forEach(stored::add);
         tables.put(name, stored);
         catalog.addTablesBuilder()
@@ -190,9 +202,13 @@ final class LocalTables implements AutoCloseable {
     }
 
     private SampleChoice.Offer offerFor(BoundQuery bound, String rate) {
+        return offerFor(bound, ReadSettings.DEFAULTS.withSample(Rate.parse(rate)));
+    }
+
+    SampleChoice.Offer offerFor(BoundQuery bound, ReadSettings settings) {
         return new SampleChoice.Offer(
                 Origins.storedTables(Trees.scans(bound.relation())),
-                ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
+                settings,
                 new Catalog(catalog.build()),
                 dimensions);
     }
@@ -208,10 +224,7 @@ final class LocalTables implements AutoCloseable {
         return SampleChoice.first(newPanels().recognize(bound), offer, form -> {
             PreparedQuery query = PreparedQuery.of(
                     asked.apply(form.bound()), offer.settings(), offer.catalog(), dimensions, testsAddends);
-            if (query.origins().rates().keySet().stream()
-                    .anyMatch(table -> !offer.samplingsOf(table).contains(table.by()))) {
-                throw SqlState.NOT_IN_PREREQUISITE_STATE.error("there is no such sample");
-            }
+            requireSamples(query.origins().rates().keySet(), offer);
             samplesRead = query.origins().rates().keySet().stream()
                     .map(table -> table.by().isRows() ? "rows" : table.by().describe(table.schema()))
                     .distinct()
@@ -219,6 +232,14 @@ final class LocalTables implements AutoCloseable {
                     .collect(joining(" "));
             return run(surveyed(query, 2), 2);
         });
+    }
+
+    static void requireSamples(Collection<Table.Stored> read, SampleChoice.Offer offer) {
+        if (read.stream()
+                .anyMatch(
+                        table -> !table.isHistory() && !offer.samplingsOf(table).contains(table.by()))) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("there is no such sample");
+        }
     }
 
     static Panels newPanels() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +59,33 @@ class NonFiniteInputsTest extends OnNumbers {
     @ValueSource(strings = {"avg(($ > 2.5)::int)", "sum(CASE WHEN $ < 2.5 THEN plain END)", "sum(least($, 3))"})
     void aValueThatIsOnlyComparedOpensNothing(String figure) {
         assertThat(bounds(figure.replace("$", "spiked"))).doesNotContainNull();
+    }
+
+    /** Sensor 0 gives only NaN, in more rows than a tail holds. Each of the 20 others does so once. */
+    @Test
+    void aTailThatLacksSomeNaNsVouchesForNoGroup() {
+        tables.create(
+                "sensors",
+                TableSchema.of(
+                        List.of(
+                                Column.of("id", ColumnType.INTEGER),
+                                Column.of("sensor", ColumnType.INTEGER),
+                                Column.of("level", ColumnType.DOUBLE)),
+                        "id"),
+                true,
+                IntStream.range(0, 30_000)
+                        .mapToObj(id -> Arrays.asList(
+                                id,
+                                id < 20_000 ? 1 + id % 20 : 0,
+                                id < 20 || id >= 20_000 ? Double.NaN : 1.0 + id % 7)));
+        String sql = "SELECT minitable_high(avg(level)) FROM sensors WHERE sensor > 0 AND %s GROUP BY sensor";
+
+        assertThat(tables.run(sql.formatted("level > 0"), "10%", 2))
+                .hasSize(20)
+                .allMatch(row -> !(row.getFirst() instanceof Double high && Double.isFinite(high)));
+        assertThat(tables.run(sql.formatted("level <> 'NaN'"), "10%", 2))
+                .hasSize(20)
+                .allMatch(row -> row.getFirst() instanceof Double high && Double.isFinite(high));
     }
 
     private static List<@Nullable Object> bounds(String figure) {

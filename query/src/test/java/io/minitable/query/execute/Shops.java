@@ -84,7 +84,7 @@ final class Shops {
                 "id");
     }
 
-    private static Stream<Column> columns(String names, ColumnType type) {
+    static Stream<Column> columns(String names, ColumnType type) {
         return Arrays.stream(names.split(" ")).filter(name -> !name.isEmpty()).map(name -> Column.of(name, type));
     }
 

@@ -297,9 +297,36 @@ class SitesTest {
     @Test
     void aFewSitesAreNotScaled() {
         assertThatThrownBy(() -> tables.choosing(
-                        "SELECT count(DISTINCT host) FROM bare WHERE length(host) = 3 AND host < 'h4'", RATE))
+                        "SELECT count(*) FROM (SELECT DISTINCT host FROM bare WHERE length(host) = 3 AND host < 'h4') t",
+                        RATE))
                 .isInstanceOfSatisfying(
                         Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.FEW_SITES));
+    }
+
+    @Test
+    void aDistinctCountOfAFewSitesIsUnbounded() {
+        assertThatThrownBy(() -> tables.choosing(
+                        "SELECT count(DISTINCT host) FROM bare WHERE length(host) = 3 AND host < 'h4'", RATE))
+                .isInstanceOfSatisfying(
+                        Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.UNBOUNDED_FIGURE));
+    }
+
+    /** By the length of their names there are 9, 90, 900 and 2,001 hosts. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(DISTINCT host), count(*) FROM docs GROUP BY length(host) ORDER BY length(host) DESC",
+                "SELECT coalesce(count(DISTINCT host), 0), count(*) FROM docs GROUP BY length(host) ORDER BY 1 DESC LIMIT 4",
+                "SELECT count(DISTINCT host) / sum(count(DISTINCT host)) OVER (), count(*) FROM docs GROUP BY length(host) ORDER BY length(host) DESC",
+                "SELECT count(DISTINCT host), count(*) FROM docs GROUP BY length(host) HAVING count(DISTINCT host) > 500 OR length(host) < 4 ORDER BY length(host) DESC",
+            })
+    void inAGroupItIsNullAndTheOthersAreShown(String sql) {
+        var rows = tables.choosing(sql, RATE);
+
+        assertThat(tables.samplesRead()).isEqualTo("host rows");
+        assertThat(rows.getFirst()).doesNotContainNull();
+        assertThat(rows.getLast().getFirst()).isNull();
+        assertThat(rows.getLast().getLast()).isNotNull();
     }
 
     @Test

@@ -1,4 +1,4 @@
--- The questions of EstimatesGate, about the tables of Shops. They are synthetic and model-made. Add to them, but never change one
+-- The questions of EstimatesGate, about the tables of Shops and, from "sites" on, of Giants. They are synthetic and model-made. Add to them, but never change one
 -- because of what Minitable does with it. The first column identifies a row, unless it is the only one.
 
 -- fair: each must be answered at 10%, and be near the truth.
@@ -142,3 +142,66 @@ SELECT region, sum(score) / max(price) FROM sales GROUP BY 1;
 SELECT word, count(*) FROM sales, regexp_split_to_table(till % 30 || ' ' || shop % 30, ' ') word GROUP BY 1;
 SELECT till % 100, avg((jsonb_build_object('n', moment + 50000) ->> 'n')::int) FROM sales GROUP BY 1;
 SELECT aisle, avg(count(*)) OVER (ORDER BY aisle ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM sales GROUP BY 1;
+
+-- sites: each is asked at 10%, where its first figure must be NULL or within twofold, and under auto and best. {pages} stands for pages, and for bare.
+SELECT crawl, count(*) FROM {pages} WHERE crawl < 4 GROUP BY 1;
+SELECT coalesce(crawl, -1), count(*) FROM {pages} WHERE crawl < 4 GROUP BY ROLLUP (crawl);
+SELECT coalesce(crawl, -1), avg(ms), count(DISTINCT host) FROM {pages} WHERE crawl < 4 GROUP BY CUBE (crawl);
+SELECT crawl, count(*), count(DISTINCT host), percentile_cont(0.5) WITHIN GROUP (ORDER BY ms) FROM {pages} WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, sum(ms), count(DISTINCT status) FROM {pages} WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, extract(epoch FROM sum(ms * interval '1 ms')) FROM {pages} WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, count(DISTINCT (host, page)), stddev(ms) FROM {pages} WHERE crawl < 4 GROUP BY 1;
+SELECT coalesce(crawl, -1), count(*) FROM (SELECT crawl, row_number() OVER (PARTITION BY host ORDER BY page) AS place FROM {pages} WHERE crawl < 4) t
+  WHERE place > 1 GROUP BY ROLLUP (crawl);
+SELECT crawl, count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY before)
+  FROM (SELECT crawl, lag(ms) OVER (PARTITION BY host ORDER BY page) AS before FROM {pages} WHERE crawl < 4) t GROUP BY 1;
+SELECT crawl, sum(n) FROM (SELECT crawl, count(*) AS n FROM {pages} WHERE crawl < 4 GROUP BY crawl, host) t WHERE n > 2 GROUP BY 1;
+SELECT DISTINCT crawl, sum(n) OVER (PARTITION BY crawl) FROM (SELECT crawl, count(*) AS n FROM {pages} WHERE crawl < 4 GROUP BY crawl, host HAVING count(*) > 2) t;
+SELECT DISTINCT crawl, count(*) OVER (PARTITION BY crawl) FROM {pages} WHERE crawl < 4;
+SELECT crawl, count(*) FROM (SELECT host, crawl FROM {pages} WHERE status = 200 UNION ALL SELECT host, crawl FROM {pages} WHERE status = 404) t WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, count(*) FROM {pages} JOIN visits USING (host) WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, count(*) FROM visits JOIN {pages} USING (host) WHERE crawl < 4 GROUP BY 1;
+SELECT visit, count(*) FROM visits JOIN {pages} USING (host) GROUP BY 1;
+SELECT crawl, count(*) FROM {pages} WHERE crawl < 4 AND host IN (SELECT host FROM {pages} WHERE status = 404) GROUP BY 1;
+SELECT crawl, count(DISTINCT host) FROM {pages} GROUP BY 1;
+SELECT crawl, count(DISTINCT host), count(*) FROM {pages} GROUP BY 1;
+SELECT coalesce(crawl, -1), count(DISTINCT host) FILTER (WHERE page > 3), count(*) FROM {pages} GROUP BY ROLLUP (crawl);
+SELECT crawl, avg(n) FROM (SELECT crawl, count(*) AS n FROM {pages} GROUP BY crawl, host) t GROUP BY 1;
+
+-- giants: each is asked under auto and best.
+SELECT lang, sum(bytes) FROM files GROUP BY 1;
+SELECT lang, sum(b) FROM (SELECT lang, max(bytes) AS b FROM files GROUP BY id, lang) t GROUP BY 1;
+SELECT lang, avg(b) FROM (SELECT lang, sum(bytes) AS b FROM files GROUP BY id, lang) t GROUP BY 1;
+SELECT lang, sum(b) FROM (SELECT lang, first_value(bytes) OVER (PARTITION BY id) AS b FROM files) t GROUP BY 1;
+SELECT lang, sum(bytes::text::bigint) FROM files GROUP BY 1;
+SELECT lang, avg((jsonb_build_object('n', bytes) ->> 'n')::bigint) FROM files GROUP BY 1;
+SELECT lang, sum((ARRAY[bytes, 0])[1]) FROM files GROUP BY 1;
+SELECT lang, sum(bytes) FROM (SELECT id, lang, bytes FROM files WHERE day = 0 UNION SELECT id, lang, bytes FROM files WHERE day = 1) t GROUP BY 1;
+SELECT lang, avg(1.0::float8 / (11 - kind - 0.99999::float8)) FROM files GROUP BY 1;
+SELECT DISTINCT lang, sum(bytes) OVER (PARTITION BY lang) FROM files;
+SELECT lang, max(total) FROM (SELECT lang, avg(bytes) OVER (PARTITION BY lang) AS total FROM files) t GROUP BY 1;
+SELECT lang, count(*) FROM files, generate_series(1, parts) part GROUP BY 1;
+SELECT lang, count(*) FROM files JOIN labels USING (kind) GROUP BY 1;
+SELECT lang, avg((SELECT count(*) FROM labels WHERE labels.kind = files.kind)) FROM files GROUP BY 1;
+SELECT lang, sum(b) FROM (SELECT lang, max(bytes) AS b FROM files_history GROUP BY id, lang) t GROUP BY 1;
+SELECT lang, sum(b) FROM (SELECT as_of, lang, lag(bytes) OVER (PARTITION BY id ORDER BY as_of) AS b FROM files_history) t WHERE as_of = 1 GROUP BY 1;
+SELECT lang, avg(b) FROM (SELECT lang, sum(bytes) AS b FROM files_history GROUP BY id, lang) t GROUP BY 1;
+SELECT lang, sum(bytes) FROM files_history GROUP BY 1;
+
+-- ratios: each is asked under auto and best, and every figure is held to its own size.
+SELECT topic, growth FROM (SELECT topic, day, count(*)::float8 / lag(count(*)) OVER (PARTITION BY topic ORDER BY day) AS growth FROM files GROUP BY 1, 2) t WHERE day = 1;
+SELECT topic, growth FROM (SELECT topic, day, count(*)::float8 / min(count(*)) FILTER (WHERE day = 0) OVER (PARTITION BY topic) AS growth FROM files GROUP BY 1, 2) t WHERE day = 1;
+
+-- even: forms of those three sections on ordinary values. Each must be answered at 10%, and most under best.
+SELECT coalesce(crawl, -1), count(*) FROM (SELECT crawl, row_number() OVER (PARTITION BY host ORDER BY page) AS place FROM even WHERE crawl < 4) t
+  WHERE place > 1 GROUP BY ROLLUP (crawl);
+SELECT crawl, count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY before)
+  FROM (SELECT crawl, lag(ms) OVER (PARTITION BY host ORDER BY page) AS before FROM even WHERE crawl < 4) t GROUP BY 1;
+SELECT crawl, count(*) FROM even JOIN visits USING (host) WHERE crawl < 4 GROUP BY 1;
+SELECT visit, count(*) FROM visits LEFT JOIN (SELECT * FROM even WHERE status = 404) t USING (host) WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, count(DISTINCT host), count(*) FROM even WHERE crawl < 4 GROUP BY 1;
+SELECT crawl, avg(n) FROM (SELECT crawl, count(*) AS n FROM even WHERE crawl < 4 GROUP BY crawl, host) t GROUP BY 1;
+SELECT lang, sum(k) FROM (SELECT lang, max(kind) AS k FROM files GROUP BY id, lang) t GROUP BY 1;
+SELECT lang, avg(k) FROM (SELECT as_of, lang, lag(kind) OVER (PARTITION BY id ORDER BY as_of) AS k FROM files_history) t WHERE as_of = 1 GROUP BY 1;
+SELECT lang, avg(n) FROM (SELECT lang, count(*) AS n FROM files_history GROUP BY id, lang) t GROUP BY 1;
+SELECT 10 * day + kind, count(*)::float8 / sum(count(*)) OVER (PARTITION BY day) FROM files WHERE kind < 4 GROUP BY day, kind;
