@@ -18,7 +18,17 @@ final class CommitWindow {
     /** Beside the queueing that a {@link DelayWindow} allows, it covers two rounds of logs in different regions. */
     private static final long ROUNDS_NANOS = Duration.ofMillis(200).toNanos();
 
-    /** How soon it is noticed that a commit which is stuck has left its room to the others. */
+    /** A cluster may have hundreds of clients, which may all begin at once. */
+    private static final int LEAST_PARTS = 16;
+
+    private static final int IDLE_PARTS = 64;
+
+    /**
+     * A full window that has let none in for so long takes one more. The others may be stuck on a lock or a tablet, and if this one ends in
+     * time the window grows around them. If the servers are just slow, it adds little.
+     */
+    private static final long PROBE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     private record Waiting(int parts, CompletableFuture<?> ended, CompletableFuture<Void> admitted) {}
@@ -34,7 +44,12 @@ final class CommitWindow {
     /** The supplier gives the time for which those steps wait on purpose. */
     CommitWindow(Loop loop, LongSupplier pauseMicros) {
         this.loop = loop;
-        this.window = new DelayWindow(loop);
+        this.window = new DelayWindow(loop, LEAST_PARTS, IDLE_PARTS) {
+            @Override
+            protected boolean isStuck(long oldestNanos, long newestNanos) {
+                return loop.nanoTime() - newestNanos > PROBE_NANOS;
+            }
+        };
         window.allowFor(() -> ROUNDS_NANOS + 1_000 * pauseMicros.getAsLong());
     }
 

@@ -18,11 +18,6 @@ public class DelayWindow {
     /** An entry that has taken so many times what is allowed may be of a tablet that is stuck, and leaves its room to the others. */
     private static final int OVERDUE_FACTOR = 8;
 
-    private static final int LEAST_SIZE = 64;
-
-    /** A window that is not used grows no further than this, so that a backlog does not begin all at once. */
-    private static final int IDLE_SIZE = 512;
-
     private static final int LEAST_ENTRIES = 4;
     private static final double MOST_CHANGE = 2;
 
@@ -37,6 +32,10 @@ public class DelayWindow {
     }
 
     private final Loop loop;
+    private final int leastSize;
+
+    /** A window that is not used grows no further than this, so that a backlog does not begin all at once. */
+    private final int idleSize;
 
     /** Oldest first. */
     private final SequencedSet<Entry> entries = new LinkedHashSet<>();
@@ -45,7 +44,7 @@ public class DelayWindow {
     private LongSupplier unloadedNanos = () -> 0;
     private @Nullable Runnable called;
     private boolean callsSoon;
-    private volatile int size = IDLE_SIZE;
+    private volatile int size;
     private int used;
     private long waits;
     private long allowedNanos = QUEUEING_NANOS;
@@ -73,8 +72,11 @@ public class DelayWindow {
         }
     }
 
-    public DelayWindow(Loop loop) {
+    public DelayWindow(Loop loop, int leastSize, int idleSize) {
         this.loop = loop;
+        this.leastSize = leastSize;
+        this.idleSize = idleSize;
+        this.size = idleSize;
         this.round = new Round(loop.nanoTime(), 0);
     }
 
@@ -129,10 +131,15 @@ public class DelayWindow {
     }
 
     private boolean hasRoom() {
-        while (used >= size && loop.nanoTime() - entries.getFirst().sinceNanos > OVERDUE_FACTOR * allowedNanos) {
+        while (used >= size && isStuck(entries.getFirst().sinceNanos, entries.getLast().sinceNanos)) {
             used -= entries.removeFirst().weight;
         }
         return used < size;
+    }
+
+    /** Whether the oldest entry of a full window is to leave its room, given when it and the newest began. */
+    protected boolean isStuck(long oldestNanos, long newestNanos) {
+        return loop.nanoTime() - oldestNanos > OVERDUE_FACTOR * allowedNanos;
     }
 
     private void callSoon() {
@@ -164,6 +171,6 @@ public class DelayWindow {
     }
 
     private void resize(double factor) {
-        size = (int) Math.clamp(factor * size, LEAST_SIZE, Math.max(IDLE_SIZE, MOST_CHANGE * round.mostUsed));
+        size = (int) Math.clamp(factor * size, leastSize, Math.max(idleSize, MOST_CHANGE * round.mostUsed));
     }
 }

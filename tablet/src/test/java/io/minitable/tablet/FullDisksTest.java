@@ -6,6 +6,8 @@ import static io.minitable.tablet.VirtualServers.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.FenceTabletRequest;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.SealTabletRequest;
 import io.minitable.protocol.TransferLeaderRequest;
 import io.minitable.rpc.methods.TabletAdminMethods;
@@ -86,6 +88,91 @@ class FullDisksTest {
                 SealTabletRequest.newBuilder().setTabletId(TABLET).build());
         cluster.until(sealed::isDone);
         assertThat(sealed.state()).as("the seal that a drop needs").isEqualTo(Future.State.SUCCESS);
+    }
+
+    @Test
+    void aHoldKeepsTheRoomOfItsDrainFromOtherWritesAndIsRefusedWithoutIt() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        CommitRequests load = cluster.commit(0);
+        cluster.stage(load.stage(puts(0, 10, "x".repeat(500_000))));
+        leaveFreeEverywhere(cluster, 514 << 20);
+        cluster.write(puts(20, 21, "a"));
+        assertFails(() -> cluster.step(0, load.hold()), SqlState.DISK_FULL);
+
+        leaveFreeEverywhere(cluster, 520 << 20);
+        long heldAt = cluster.step(0, load.hold()).getHeldAt();
+        leaveFreeEverywhere(cluster, 514 << 20);
+        assertFails(() -> cluster.write(puts(21, 22, "a")), SqlState.DISK_FULL);
+        cluster.write(List.of(Requests.delete(20)));
+
+        cluster.step(0, load.decide(heldAt));
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.write(puts(21, 22, "a"));
+    }
+
+    @Test
+    void aLargeDeleteCommitsOnAFullDiskAndEachReplicaDrainsOnlyAsItsChangeLogIsCut() {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.write(puts(0, 400, "x".repeat(10_000)));
+        cluster.sampleEverything();
+        leaveFreeEverywhere(cluster, 200 << 20);
+        CommitRequests purge = cluster.commit(0);
+        cluster.stage(purge.stage(deletes(0, 400)));
+        long heldAt = cluster.step(0, purge.hold()).getHeldAt();
+        cluster.servers.forEach(server -> server.memory().setChangeBytes(200 << 20));
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        cluster.step(0, purge.decide(heldAt));
+        cluster.world.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.leader(0).rowsAround(0)).hasSize(400);
+        cluster.step(0, purge.allTold());
+        FenceTabletRequest fence = FenceTabletRequest.newBuilder()
+                .setTabletId(TABLET)
+                .setFenceId(1)
+                .build();
+        assertThat(cluster.call(cluster.leader(0), TabletAdminMethods.FENCE, fence)
+                        .getChangedAt())
+                .as("a drop does not wait for it")
+                .isGreaterThanOrEqualTo(heldAt);
+
+        Server follower = cluster.follower(0);
+        cluster.leader(0).memory().setChangeBytes(0);
+        cluster.world.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.leader(0).rowsAround(0)).isEmpty();
+        assertThat(follower.rowsAround(0)).hasSize(400);
+
+        follower.memory().setChangeBytes(0);
+        cluster.world.runFor(Duration.ofSeconds(3));
+        assertThat(follower.rowsAround(0)).isEmpty();
+    }
+
+    @Test
+    void whatIsDrainedBelowTheLastCutOfAFullDiskIsCutToo() {
+        VirtualServers cluster = new VirtualServers(Map.of("tablet.reserved_disk_bytes", "1MB"));
+        cluster.write(puts(0, 400, "x".repeat(1000)));
+        cluster.sampleEverything();
+        cluster.servers.forEach(server -> server.memory().setFreeBytes(900_000));
+        CommitRequests purge = cluster.commit(0);
+        cluster.stage(purge.stage(deletes(0, 200)));
+        long heldAt = cluster.step(0, purge.hold()).getHeldAt();
+        cluster.world.runFor(Duration.ofSeconds(2));
+        cluster.write(deletes(200, 400));
+        cluster.world.runFor(Duration.ofSeconds(3));
+
+        cluster.step(0, purge.decide(heldAt));
+        cluster.world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.leader(0).rowsAround(0)).isEmpty();
+        assertThat(cluster.leader(0).store.approximateBytes(CHANGES)).isZero();
+    }
+
+    private static List<Mutation> deletes(long from, long to) {
+        return LongStream.range(from, to).mapToObj(Requests::delete).toList();
+    }
+
+    private static void leaveFreeEverywhere(VirtualServers cluster, long bytes) {
+        cluster.servers.forEach(server -> leaveFree(server, bytes));
+        cluster.world.runFor(Duration.ofSeconds(2));
     }
 
     private static void leaveFree(Server server, long bytes) {

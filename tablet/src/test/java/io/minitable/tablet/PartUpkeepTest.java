@@ -164,6 +164,20 @@ class PartUpkeepTest {
     }
 
     @Test
+    void aStageThatWouldStandInLineIsNotHeld() {
+        members.forEach(server -> server.memory().setBacklogged(true));
+        cluster.world.runFor(Duration.ofSeconds(1));
+        CompletableFuture<WriteResponse> plain =
+                cluster.send(cluster.leader(0), TabletMethods.WRITE, commit.stage(put(0, "a")));
+        cluster.world.runFor(Duration.ofMillis(100));
+
+        assertFails(() -> cluster.stage(cluster.commit(1).stageAndHold(put(1, "a"))), SqlState.SERIALIZATION_FAILURE);
+
+        members.forEach(server -> server.memory().setBacklogged(false));
+        assertThat(cluster.world.await(plain).getStaged().getStagedKeys()).isOne();
+    }
+
+    @Test
     void aFullDiskRefusesStagedRowsButNotADrain() {
         long heldAt = stageAndHold(10);
         members.forEach(server -> server.memory().setFreeBytes(1 << 20));

@@ -164,7 +164,7 @@ class PlantedPartBugTest {
                         "tablet.state.EntrySteps", "refusal != null && (part == null || part.heldAt() == 0)", "false"),
                 Scenario.of(STATE, "aFenceDropsThePartsThatAreNotHeldAndLetsTheHeldOnesEnd")),
         A_FENCE_STANDING_BEFORE_HELD_PARTS_END(
-                new Patch("tablet.server.AdminService", "!tablet.parts().hasPromisesBesides(spared) &&", ""),
+                new Patch("tablet.server.AdminService", "!hasOpenParts(tablet, spared) &&", ""),
                 Scenario.of(UPKEEP, "aFenceStandsOnlyOnceTheHeldPartsAreInPlaceAndAllAreTold")),
         A_FENCE_STANDING_BEFORE_ALL_ARE_TOLD(
                 new Patch("tablet.server.AdminService", "&& tablet.outcomes().untold().isEmpty()", ""),

@@ -10,6 +10,7 @@ import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.Stage;
 import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweepResponse;
 import io.minitable.protocol.TabletVersion;
@@ -60,10 +61,15 @@ public final class TabletMethods {
 
     private TabletMethods() {}
 
-    /** A commit's later steps wait for the rows that it stages, and so do the keys that it has locked. */
+    /**
+     * A commit's first rows take their turn as any write does. Others may be waiting for one that has locks. A stage that comes with its hold
+     * is taken or refused at once, since the other parts are being held.
+     */
     public static Urgency urgencyOf(WriteRequest write) {
         if (write.hasStage()) {
-            return Urgency.HIGH;
+            Stage stage = write.getStage();
+            boolean hasLocks = stage.getHasLocksInTable() || stage.hasLocks();
+            return hasLocks || (stage.hasHold() && !stage.getWhole()) ? Urgency.HIGH : Urgency.SOME;
         }
         return write.getAwaited() ? Urgency.SOME : Urgency.NONE;
     }

@@ -37,7 +37,7 @@ public final class ChangeLogTrimmer {
     private final long reservedDiskBytes;
     private final AtomicLong bytes = new AtomicLong();
 
-    /** Everything before this was dropped. Replicas that lag, or arrive, can add older changes again. */
+    /** Everything before this was dropped. Drains, and replicas that lag or arrive, can add older changes again. */
     private long cut;
 
     /** While this is set, the worker reads {@link #cut}. */
@@ -75,11 +75,12 @@ public final class ChangeLogTrimmer {
         measuring = true;
         List<Long> tableIds = List.copyOf(replicas.tableIds());
         long newest = replicas.trimTails();
-        long maxBytes = keeper.isDiskFull()
+        boolean isFull = keeper.isDiskFull();
+        long maxBytes = isFull
                 ? Math.min(settings.get(LiveSettings.CHANGE_LOG_BYTES), reservedDiskBytes / PARTS_OF_THE_RESERVE)
                 : settings.get(LiveSettings.CHANGE_LOG_BYTES);
         long aged = takeAged(newest);
-        worker.call(() -> plan(tableIds, aged, newest, maxBytes)).whenComplete((planned, failure) -> {
+        worker.call(() -> plan(tableIds, aged, newest, maxBytes, isFull)).whenComplete((planned, failure) -> {
             measuring = false;
             keeper.haltUnlessWatched("read", failure);
             if (failure == null && keeper.canWrite()) {
@@ -103,12 +104,13 @@ public final class ChangeLogTrimmer {
         return aged;
     }
 
-    private Cut plan(List<Long> tableIds, long aged, long newest, long maxBytes) {
+    /** On a full disk it cuts each time, since what is added below the last cut is not counted. */
+    private Cut plan(List<Long> tableIds, long aged, long newest, long maxBytes, boolean isFull) {
         bytes.set(bytesSince(tableIds, cut));
         if (bytes.get() > maxBytes) {
             return cutAt(tableIds, timeWithin(tableIds, maxBytes - maxBytes / PARTS, newest));
         }
-        return aged > cut ? cutAt(tableIds, aged) : new Cut(cut, Map.of());
+        return aged > cut || isFull ? cutAt(tableIds, aged) : new Cut(cut, Map.of());
     }
 
     /** The earliest time after which the log takes no more than these bytes. */

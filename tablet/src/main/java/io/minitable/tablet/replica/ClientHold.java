@@ -61,12 +61,12 @@ final class ClientHold {
         refusingIds.add(request.getTabletId());
     }
 
-    /** A commit's rows and a leader's own sweeps come whether or not clients are held, so counting them could hold those without end. */
+    /** A commit's urgent stages and a leader's own sweeps come whether or not clients are held, so counting them could hold those without end. */
     private static boolean canBeHeld(WriteRequest request) {
         return TabletMethods.urgencyOf(request) != Urgency.HIGH && !request.hasSweptKeys();
     }
 
-    private boolean isOn() {
+    boolean isOn() {
         return refusingIds.size() >= LEAST_REFUSING_TABLETS;
     }
 

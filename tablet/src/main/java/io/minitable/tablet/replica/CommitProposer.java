@@ -9,6 +9,7 @@ import io.minitable.protocol.CommitState;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletCommand.Commits;
+import io.minitable.replication.Room;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a leader's work for commits into its log: the steps that it is sent, the lapses of parts whose coordinators are silent, and the
- * drains of decided parts. All that is due at one turn shares an entry. None of it waits behind writes or is refused for a full disk,
- * since it is what ends locks and frees staged rows.
+ * drains of decided parts. All that is due at one turn shares an entry. None of it waits behind writes, since it is what ends locks
+ * and frees staged rows. A full disk only refuses a large hold, and slows a large drain.
  *
  * <p>It works from the tablet's parts alone, so a new leader goes on where the last one stopped.
  */
@@ -111,6 +112,12 @@ final class CommitProposer {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " cannot log a commit's step just now"));
         }
+        if (step.hasHold() && lacksRoomToHold(parts.get(step.getCommit()))) {
+            return CompletableFuture.failedFuture(SqlState.DISK_FULL.error(
+                    "the leader of tablet " + replica.id()
+                            + " has no room on its disk to put the commit's rows in place",
+                    "Nothing was written. Commit fewer rows at a time, free some space or add a tablet server."));
+        }
         replicas.heardCommits().hear(step.getCommit());
         var next = new Waiting(
                 Commits.Step.newBuilder()
@@ -126,6 +133,13 @@ final class CommitProposer {
     /** A node that has lost its disk may lead before it has heard of the cluster's version. */
     private boolean isOpen() {
         return Gate.ATOMIC_COMMITS.isOpenAt(replicas.clusterVersion());
+    }
+
+    private boolean lacksRoomToHold(@Nullable CommitPart part) {
+        return part != null
+                && part.state() == CommitPart.State.STAGED
+                && part.drainBytes() > 0
+                && replicas.drainRoom().isLackingFor(part.id());
     }
 
     /** Until it does, a part has to be set aside before it is told of an abort in doubt. */
@@ -253,11 +267,19 @@ final class CommitProposer {
                 awaitsTurn = false;
                 Commits.Builder work = Commits.newBuilder();
                 if (replica.leading() && inFlight.size() < ENTRIES_IN_FLIGHT) {
-                    dueParts(work).forEach(due -> due.addTo(work, due.part().size()));
+                    boolean hasRoom = hasRoomToDrain();
+                    dueParts(work).stream()
+                            .filter(due -> due.timestamp() == 0 || hasRoom)
+                            .forEach(due -> due.addTo(work, due.part().size()));
                 }
                 return work.getDrainsCount() == 0 ? Futures.done() : log(work, List.of());
             });
         }
+    }
+
+    /** A large drain waits as a delete does, or it would take the room that cutting the change log and dropping a table need. */
+    private boolean hasRoomToDrain() {
+        return replica.group().room() == Room.ENOUGH && replicas.admitsDrain();
     }
 
     /** The parts that are due, also by the entry's own steps, with small ones first. It sets the timer for the next. */

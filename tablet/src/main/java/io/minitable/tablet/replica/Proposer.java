@@ -14,6 +14,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Urgency;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.state.Formats;
@@ -72,6 +73,7 @@ public final class Proposer {
     }
 
     private final Loop loop;
+    private final Rpc rpc;
     private final LogDelay delay = new LogDelay();
     private final RandomGenerator random;
     private final ProposalTurns turns;
@@ -114,6 +116,7 @@ public final class Proposer {
             Replica replica,
             Supplier<ClusterVersion> clusterVersion) {
         this.loop = environment.loop();
+        this.rpc = environment.rpc();
         this.random = environment.random();
         this.turns = turns;
         this.window = window;
@@ -165,10 +168,13 @@ public final class Proposer {
      * before it holds any.
      */
     private boolean wouldHoldLate(Stage stage) {
-        return stage.hasHold()
-                && !stage.getWhole()
-                && !waiting.isEmpty()
-                && loop.nanoTime() - waiting.getFirst().sinceNanos()
+        if (!stage.hasHold() || stage.getWhole()) {
+            return false;
+        }
+        long lineNanos =
+                waiting.isEmpty() ? 0 : loop.nanoTime() - waiting.getFirst().sinceNanos();
+        return clientHold.isOn()
+                || Math.max(lineNanos, rpc.clientBacklogNanos())
                         > 1_000 * stage.getHold().getLeadMicros() / 2;
     }
 
@@ -260,12 +266,14 @@ public final class Proposer {
     }
 
     /** The command in an entry that is about to be applied. A leader's own need not be parsed. */
+    TabletCommand commandOf(ByteString entry) {
+        return hasProposed(entry) ? inFlight.getFirst().command : Formats.parse(TabletCommand.parser(), entry);
+    }
+
     @SuppressWarnings(
             "ReferenceEquality") // The log hands back the very bytes, unless it had to read them from its disk.
-    TabletCommand commandOf(ByteString entry) {
-        return !inFlight.isEmpty() && inFlight.getFirst().bytes == entry
-                ? inFlight.getFirst().command
-                : Formats.parse(TabletCommand.parser(), entry);
+    boolean hasProposed(ByteString nextEntry) {
+        return !inFlight.isEmpty() && inFlight.getFirst().bytes == nextEntry;
     }
 
     public boolean isIdle() {

@@ -66,6 +66,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private @Nullable Prepared prepared;
     private LeaderChecks.@Nullable Verdict verdict;
     private @Nullable TabletRoute neighbour;
+    private long admittedIndex;
     private boolean retired;
     private boolean withdrawn;
     private boolean mayBeAnOldCopy;
@@ -296,10 +297,21 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             return Futures.done();
         }
         Prepared next = prepared(index, entry);
+        if (isLargeDrain(next.drain()) && !proposer.hasProposed(entry) && admittedIndex != index) {
+            // The leader's disk may have far more room than this one.
+            if (!replicas.admitsDrain()) {
+                return keeper.nextPoll();
+            }
+            admittedIndex = index;
+        }
         return tablet.absorption(next.command())
                 .filter(_ -> !withdrawn)
                 .map(right -> replicas.makeRoom(this, right))
                 .orElseGet(next.rows()::loaded);
+    }
+
+    private boolean isLargeDrain(@Nullable Drain drain) {
+        return drain != null && drain.bytes() > replicas.drainBytes() / 8;
     }
 
     private Prepared prepared(long index, ByteString entry) {

@@ -76,6 +76,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final HeardCommits heardCommits = new HeardCommits();
     private final int drainBytes;
     private final PartTimes partTimes;
+    private final DrainRoom drainRoom;
     private final Pins pins;
     private final Mender mender;
     private final NodeTime time;
@@ -112,6 +113,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.drainTurns = new DrainTurns(environment.loop());
         this.drainBytes = settings.drainBytes();
         this.partTimes = new PartTimes(drainBytes);
+        this.drainRoom = new DrainRoom(environment.loop(), keeper, this::parts);
         this.pins = new Pins(environment);
         this.mender = new Mender(environment, this, store);
         mender.serve();
@@ -212,9 +214,12 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return byId.values().stream().flatMap(replica -> replica.tablet().parts().all().stream());
     }
 
-    /** Whether the disk would still have its reserve once all staged rows are in place, and before the staged ones have freed theirs. */
-    public boolean hasRoomToDrain() {
-        return keeper.hasRoomFor(parts().mapToLong(CommitPart::bytes).sum());
+    public DrainRoom drainRoom() {
+        return drainRoom;
+    }
+
+    boolean admitsDrain() {
+        return keeper.admitsDrain(drainBytes);
     }
 
     public NodeTime time() {

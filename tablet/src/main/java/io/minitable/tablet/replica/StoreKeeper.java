@@ -67,6 +67,9 @@ public final class StoreKeeper {
     private int backloggedPolls;
     private int idlePolls;
 
+    /** What drains were admitted for since the last poll. */
+    private long drainedBytes;
+
     /** Whether anyone has wanted to write since the last poll. An idle store is looked at less often. */
     private boolean asked;
 
@@ -199,6 +202,7 @@ public final class StoreKeeper {
             backloggedPolls = 0;
         }
         health = now;
+        drainedBytes = 0;
     }
 
     public BufferedStore store() {
@@ -254,6 +258,29 @@ public final class StoreKeeper {
                 && health.changeBytes() > settings.reservedDiskBytes() / 4;
     }
 
+    /**
+     * Whether an entry that drains about so many bytes may be proposed or applied now. A drain writes far faster than clients can. So on a disk that is
+     * nearly full it waits for a flush before its file would be too large to merge, and on a full one for the change log to be freed too.
+     */
+    boolean admitsDrain(long bytes) {
+        asked = true;
+        long reservedBytes = settings.reservedDiskBytes();
+        long unflushedBytes = health.bufferedBytes() + store.waitingBytes() + drainedBytes;
+        if (!hasRoomFor(unflushedBytes + reservedBytes) && unflushedBytes > reservedBytes / 8) {
+            flushUnlessBusy();
+            return false;
+        }
+        if (isDiskFull() && health.changeBytes() + unflushedBytes > reservedBytes / 4) {
+            return false;
+        }
+        drainedBytes += bytes;
+        return true;
+    }
+
+    CompletableFuture<Void> nextPoll() {
+        return environment.loop().after(POLL);
+    }
+
     boolean isBehind() {
         return health.behind();
     }
@@ -301,7 +328,13 @@ public final class StoreKeeper {
     }
 
     void flushIfFull() {
-        if (isDiskFull() && flushes == 0 && canFlush()) {
+        if (isDiskFull()) {
+            flushUnlessBusy();
+        }
+    }
+
+    private void flushUnlessBusy() {
+        if (flushes == 0 && canFlush()) {
             flush();
         }
     }

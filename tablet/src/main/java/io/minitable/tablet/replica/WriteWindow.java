@@ -15,9 +15,11 @@ import io.minitable.rpc.Loop;
  */
 public final class WriteWindow extends DelayWindow {
     private static final int BYTES_A_MUTATION = 16 << 10;
+    private static final int LEAST_SIZE = 64;
+    private static final int IDLE_SIZE = 512;
 
     WriteWindow(Loop loop, MeterRegistry meters) {
-        super(loop);
+        super(loop, LEAST_SIZE, IDLE_SIZE);
         Gauge.builder("minitable.tablet.write.window", this::size)
                 .description("Mutations that this node's leaders may have in flight")
                 .register(meters);

@@ -36,6 +36,7 @@ import io.minitable.tablet.replica.Recollections;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.replica.StoreKeeper;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
@@ -190,24 +191,38 @@ public final class AdminService {
                                 .thenRun(() -> requireUnfrozen(leader)))
                 .thenApply(answer -> answer.toBuilder()
                         .setFencedAt(leader.last())
-                        .setChangedAt(leader.tablet().unchangedSince())
+                        .setChangedAt(changedAt(leader.tablet()))
                         .build());
     }
 
     /**
-     * A fence lets no other commit's part be held, and stands once those before it have ended and all know the outcomes that were decided here.
+     * A fence lets no other commit's part be held, and stands once those before it have taken effect or are dropped, and all know the outcomes that were decided here.
      * Otherwise the command behind it could erase one table's share of a commit, or the only record of a commit in other tables.
      */
     private CompletableFuture<Void> afterCommits(Replica leader, CommitId spared, int polls) {
         Tablet tablet = leader.tablet();
-        if (!tablet.parts().hasPromisesBesides(spared)
-                && tablet.outcomes().untold().isEmpty()) {
+        if (!hasOpenParts(tablet, spared) && tablet.outcomes().untold().isEmpty()) {
             return Futures.done();
         }
         if (polls == 0) {
             throw SqlState.OVERLOADED.error("tablet " + leader.id() + " has a commit under way");
         }
         return environment.loop().after(COMMIT_POLL).thenCompose(_ -> afterCommits(leader, spared, polls - 1));
+    }
+
+    /** A drain is not waited for, since on a full disk it may itself be waiting for the room that a drop will free. */
+    private static boolean hasOpenParts(Tablet tablet, CommitId spared) {
+        return tablet.parts().all().stream()
+                .filter(part -> !part.id().equals(spared))
+                .anyMatch(part -> part.state() == CommitPart.State.HELD
+                        || part.isInDoubt()
+                        || part.commitTimestamp() > tablet.last());
+    }
+
+    private static long changedAt(Tablet tablet) {
+        return tablet.parts().all().stream()
+                .mapToLong(CommitPart::commitTimestamp)
+                .reduce(tablet.unchangedSince(), Math::max);
     }
 
     private static void requireUnfrozen(Replica leader) {

@@ -94,8 +94,8 @@ final class StageAdmission {
     }
 
     /** Whether the request is to be treated as on a full disk. */
-    boolean lacksRoomToDrain(Stage stage, Replica leader) {
-        return isLarge(stage, leader) && !replicas.hasRoomToDrain();
+    boolean lacksRoomToDrain(Stage stage) {
+        return replicas.drainRoom().isLackingFor(stage.getCommit());
     }
 
     private static boolean isLarge(Stage stage, Replica leader) {

@@ -75,7 +75,7 @@ public final class WriteService {
         this.repeats = new RepeatedAttempts(environment::entropy, replicas::rewinds);
         this.lockQueues = new LockQueues(environment.loop(), replicas);
         this.engine = engine;
-        this.diskFull = diskFull;
+        this.diskFull = () -> diskFull.getAsBoolean() || replicas.drainRoom().isTaken();
         this.maxPendingBytes = settings.pendingWriteBytes();
         this.stages = new StageAdmission(environment.self().getName(), cluster, replicas, settings.lockBytes());
         this.mutations = Counter.builder("minitable.tablet.mutations")
@@ -127,7 +127,7 @@ public final class WriteService {
         WriteRequest unmarked = Screening.forForgottenColumns(
                 Screening.forOldNames(stages.completed(request, replica), TableColumns.renamedVersion(tablet, catalog)),
                 mark -> TableColumns.refuse(mark, tablet, catalog));
-        if (diskFull.getAsBoolean() || (request.hasStage() && stages.lacksRoomToDrain(request.getStage(), replica))) {
+        if (diskFull.getAsBoolean() || (request.hasStage() && stages.lacksRoomToDrain(request.getStage()))) {
             return propose(request, Screening.forFullDisk(TableColumns.stamped(unmarked, tablet, catalog)), replica);
         }
         WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog);

@@ -173,6 +173,11 @@ public final class CommitPart {
         return captured.changeBytes() + others.changeBytes();
     }
 
+    /** About what its drain will write for the keys that store a value: each row, and the change of each that is captured. */
+    public long drainBytes() {
+        return state() == State.DROPPED ? 0 : 2 * captured.storingBytes() + others.storingBytes();
+    }
+
     public long capturedBytes() {
         return captured.changeBytes();
     }

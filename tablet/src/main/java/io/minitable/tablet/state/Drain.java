@@ -25,6 +25,8 @@ public final class Drain {
     private final Parts parts;
     private final List<Share> shares = new ArrayList<>();
 
+    private long committedBytes;
+
     private record Share(CommitPart part, PartKeys from, List<Row> rows) {}
 
     /** One key of a share. */
@@ -55,6 +57,7 @@ public final class Drain {
         for (boolean captured : new boolean[] {true, false}) {
             for (CommitPart part : named) {
                 var share = new Share(part, part.keys(captured), new ArrayList<>());
+                long bytesBefore = bytes;
                 for (var rest = share.from().entries().iterator();
                         rest.hasNext() && count < work.getDrainKeys() && bytes < work.getDrainBytes();
                         count++) {
@@ -63,8 +66,14 @@ public final class Drain {
                     bytes += entry.key().bytes().length + PartKeys.rowBytesOf(entry.note());
                 }
                 shares.add(share);
+                committedBytes += part.earliest() == Long.MAX_VALUE ? 0 : bytes - bytesBefore;
             }
         }
+    }
+
+    /** About the size of the changes that it may make. */
+    public long bytes() {
+        return committedBytes;
     }
 
     /** The rows that it may have to read. */

@@ -10,11 +10,17 @@ final class KeyTotals {
     long keyBytes;
     long rowBytes;
 
+    /** The share of both sums that is for keys which store a value. */
+    long storingBytes;
+
     /** The sign is 1 to add the key, and -1 to take it away. */
     void count(int sign, Key key, long hash, int note) {
         keys += sign;
         keyBytes += (long) sign * key.bytes().length;
         rowBytes += (long) sign * PartKeys.rowBytesOf(note);
+        if (PartKeys.storesValue(note)) {
+            storingBytes += (long) sign * (key.bytes().length + PartKeys.rowBytesOf(note));
+        }
         if (PartKeys.isStaged(note)) {
             stagedKeys += sign;
             stagedHashSum += sign * hash;
@@ -27,5 +33,6 @@ final class KeyTotals {
         stagedHashSum += sign * others.stagedHashSum;
         keyBytes += sign * others.keyBytes;
         rowBytes += sign * others.rowBytes;
+        storingBytes += sign * others.storingBytes;
     }
 }

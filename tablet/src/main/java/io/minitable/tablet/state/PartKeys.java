@@ -10,6 +10,9 @@ import java.util.Iterator;
 final class PartKeys {
     private static final int KIND_BITS = 2;
 
+    /** A kind of its own for a key that is written, and left without a row. */
+    private static final int REMOVED = 3;
+
     private final SortedKeys keys;
 
     PartKeys(LockPages.Account pages) {
@@ -21,10 +24,15 @@ final class PartKeys {
     }
 
     static int noteOf(StagedRow row) {
-        return (row.getValue().size() + row.getReplacedBytes()) << KIND_BITS | row.getKindValue();
+        int kind = row.getKind() == StagedRow.Kind.WRITTEN && !row.hasValue() ? REMOVED : row.getKindValue();
+        return (row.getValue().size() + row.getReplacedBytes()) << KIND_BITS | kind;
     }
 
     static boolean isWritten(int note) {
+        return storesValue(note) || kindOf(note) == REMOVED;
+    }
+
+    static boolean storesValue(int note) {
         return kindOf(note) == StagedRow.Kind.WRITTEN_VALUE;
     }
 
@@ -79,6 +87,10 @@ final class PartKeys {
 
     long changeBytes() {
         return keys.totals().keyBytes + keys.totals().rowBytes;
+    }
+
+    long storingBytes() {
+        return keys.totals().storingBytes;
     }
 
     /** About what they take in leaves, which are not full, and in the index. */

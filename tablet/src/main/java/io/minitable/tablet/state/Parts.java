@@ -156,13 +156,7 @@ public final class Parts {
 
     /** Whether one is held, committed or in doubt, so that its rows must not vanish. */
     public boolean hasPromises() {
-        return hasPromisesBesides(CommitId.getDefaultInstance());
-    }
-
-    public boolean hasPromisesBesides(CommitId commit) {
-        return byId.values().stream()
-                .anyMatch(part ->
-                        part.promisedFrom() != Long.MAX_VALUE && !part.id().equals(commit));
+        return byId.values().stream().anyMatch(part -> part.promisedFrom() != Long.MAX_VALUE);
     }
 
     /** The lowest timestamp that their rows may get, or 0 if none has promised anything. */

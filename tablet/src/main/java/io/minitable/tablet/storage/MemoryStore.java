@@ -20,6 +20,7 @@ public final class MemoryStore implements Store {
     private long rowReads;
     private Runnable beforeRead = () -> {};
     private long freeBytes = Long.MAX_VALUE;
+    private long changeBytes;
 
     public MemoryStore() {
         this(new Contents());
@@ -62,6 +63,11 @@ public final class MemoryStore implements Store {
 
     public void setFreeBytes(long freeBytes) {
         this.freeBytes = freeBytes;
+    }
+
+    /** What the files of its change log are said to take. */
+    public void setChangeBytes(long bytes) {
+        changeBytes = bytes;
     }
 
     @Override
@@ -181,7 +187,7 @@ public final class MemoryStore implements Store {
                 false,
                 false,
                 0,
-                0,
+                changeBytes,
                 0,
                 0,
                 freeBytes);

@@ -39,10 +39,10 @@ class ClientHoldTest {
     }
 
     @Test
-    void theRowsOfACommitOrASweepHoldNoClient() {
+    void theRowsOfAHoldOrASweepHoldNoClient() {
         refuseAt(1, 2, 3);
         WriteRequest.Builder staged = largeWrite();
-        var _ = staged.getStageBuilder();
+        var _ = staged.getStageBuilder().getHoldBuilder();
         WriteRequest.Builder swept = largeWrite();
         var _ = swept.getSweptKeysBuilder();
 
