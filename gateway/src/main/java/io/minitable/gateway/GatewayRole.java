@@ -23,6 +23,7 @@ import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SlowStatements;
 import io.minitable.gateway.statement.SpoolSpace;
+import io.minitable.gateway.statement.TemporaryQuotas;
 import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.wire.SqlServer;
 import io.minitable.query.execute.ClusterQueryRunner;
@@ -69,6 +70,8 @@ public final class GatewayRole implements Role {
         RecentHistograms.serve(environment);
         Controllers controllers = new Controllers(environment, cluster);
         ClusterQueryRunner queries = new ClusterQueryRunner(environment, cluster, client, dataDir.resolve("spill"));
+        var spools = new SpoolSpace(
+                dataDir.resolve("spool"), () -> settings.get(LiveSettings.WRITE_SPOOL_DISK), environment.meters());
         Services services = new Services(
                 cluster,
                 controllers,
@@ -77,16 +80,13 @@ public final class GatewayRole implements Role {
                 queries.maxRowBytes(),
                 new Backups(environment, cluster, controllers.commands(), client, queries),
                 new HistorySchedule(environment, cluster, client),
-                new SpoolSpace(
-                        dataDir.resolve("spool"),
-                        () -> settings.get(LiveSettings.WRITE_SPOOL_DISK),
-                        environment.meters()),
                 environment.memory(),
                 new SendWindows(System::nanoTime, changesBytes),
                 new KeyLocks(),
                 new Deadlocks(environment, cluster, client, gateways),
                 open,
                 new TemporaryTables(environment, cluster),
+                new TemporaryQuotas(environment, cluster, controllers, gateways, spools),
                 new KeyChecks(environment, cluster),
                 new SlowStatements(environment, open, gateways),
                 new PanelStatistics(environment, open, gateways),

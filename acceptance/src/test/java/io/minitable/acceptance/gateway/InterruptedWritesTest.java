@@ -164,7 +164,9 @@ class InterruptedWritesTest {
             }
             PoolerTest.handOver(second, first.reported("DateStyle"));
             // It settles the first write, and no ReadyForQuery comes before the second.
-            assertThat(second.send(parse("DELETE FROM twice RETURNING _commit_ts"), BIND, EXECUTE, FLUSH).readThrough('C')).matches("1 2 (D )+C");
+            assertThat(second.send(parse("DELETE FROM twice RETURNING _commit_ts"), BIND, EXECUTE, FLUSH)
+                            .readThrough('C'))
+                    .matches("1 2 (D )+C");
             servers.forEach(cluster::pause);
             try {
                 assertThat(second.send(query(insert + "(2)")).readThrough('Z')).startsWith("C 40003");

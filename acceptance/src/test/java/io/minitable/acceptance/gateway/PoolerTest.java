@@ -114,6 +114,17 @@ class PoolerTest {
     }
 
     @Test
+    void aClientThatHasReadOnlyTheSourceCarriesThatBoundToo() throws IOException {
+        String carried = "ISO, MDY||||||||0+2gm8ejffksg|";
+        try (Wire session = new Wire(TestCluster.shared())) {
+            handOver(session, carried);
+
+            assertThat(session.value("SHOW minitable.last_watermark")).isEmpty();
+            assertThat(session.reported("DateStyle")).isEqualTo(carried);
+        }
+    }
+
+    @Test
     void aClientIsNotHeldToTheWatermarkOfTheOneBefore() throws Exception {
         TestCluster cluster = TestCluster.shared();
         cluster.execute("CREATE TABLE pooled_apart (id integer PRIMARY KEY)");

@@ -7,6 +7,7 @@ import io.minitable.acceptance.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -23,6 +24,12 @@ import org.postgresql.PGStatement;
 record Sql(Connection connection) implements AutoCloseable {
     static Sql connect(int gateway) throws SQLException {
         return new Sql(TestCluster.shared().connect(gateway, "minitable"));
+    }
+
+    /** As a user who has no password. */
+    static Sql logIn(int gateway, String user) throws SQLException {
+        return new Sql(DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + (TestCluster.shared().sqlPort() + gateway) + "/minitable", user, ""));
     }
 
     /** Returns the number of rows written. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.postgresql.PGConnection;
 
 /** A connection that keeps the notices of its last statement. */
 final class Analyst implements AutoCloseable {
@@ -78,6 +79,11 @@ final class Analyst implements AutoCloseable {
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         failure -> assertThat(failure.getSQLState()).isEqualTo(state));
+    }
+
+    /** What the server has last reported of a setting. */
+    String reported(String setting) throws SQLException {
+        return connection.unwrap(PGConnection.class).getParameterStatus(setting);
     }
 
     @Override

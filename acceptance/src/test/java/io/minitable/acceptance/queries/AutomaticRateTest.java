@@ -402,6 +402,9 @@ class AutomaticRateTest {
 
             assertThat(analyst.number(lookup)).isEqualTo(4);
             assertThat(analyst.notices()).singleElement().asString().contains("sample=off, without a watermark");
+            assertThat(analyst.reported("DateStyle"))
+                    .as("what a pooler keeps for its client")
+                    .containsPattern("[|]0[+][0-9a-z]+[|]$");
             assertThat(analyst.run("SELECT id FROM numbers WHERE weight = 9")).hasSize(ROWS / 1_000);
             analyst.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
             String written = "SELECT _commit_ts FROM numbers WHERE id = 11";

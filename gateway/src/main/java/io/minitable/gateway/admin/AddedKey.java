@@ -125,6 +125,9 @@ final class AddedKey {
             long timestamp = snapshot.timestamp();
             RowCopy.run(context, () -> placed(rows.next()), successor);
             return timestamp;
+        } catch (RuntimeException failure) {
+            context.session().quota().refund(successor.id(), Long.MAX_VALUE);
+            throw failure;
         } finally {
             context.releaseOwnRows();
         }

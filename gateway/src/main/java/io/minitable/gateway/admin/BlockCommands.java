@@ -105,6 +105,8 @@ final class BlockCommands {
     void hold(CatalogChange.Builder change) {
         CatalogChange step = change.build();
         held.add(step, catalog(), context.session().asOwner());
+        context.held().claimDefinitions(context.services().memory());
+        context.session().temporaries().requireRoomFor(held.relationNames());
         held.noteCalls(step, CallingDefault.callsOf(step, context.namespace()));
     }
 }

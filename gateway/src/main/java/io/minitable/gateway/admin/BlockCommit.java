@@ -89,7 +89,6 @@ public final class BlockCommit {
                     });
         }
         requireSameCalls(now);
-        context.session().temporaries().requireRoomFor(definitions.relationNames());
         return now;
     }
 

@@ -200,9 +200,6 @@ final class DefinitionsCommit {
                     .orElse(table.name());
             return new HeldCommit.Target(written, new Table.Stored(name, table.id(), table.schema()));
         }
-        if (context.session().isChargedFor(table.name())) {
-            context.session().temporaries().charge(written.rows().sizeBytes());
-        }
         long id = requireNonNull(byFirstId.get(firstId(table.id()))).id();
         return new HeldCommit.Target(written, new Table.Stored(table.name(), id, table.schema()));
     }

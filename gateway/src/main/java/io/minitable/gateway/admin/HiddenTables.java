@@ -25,7 +25,7 @@ final class HiddenTables implements AutoCloseable {
 
     HiddenTables(StatementContext context) {
         this.context = context;
-        this.tables = context.services().temporaries().new OfSession();
+        this.tables = context.services().temporaries().new OfSession(_ -> {});
     }
 
     /** Makes the table, but under another name. */

@@ -10,7 +10,6 @@ import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.statement.ResultColumns;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.write.NewRows;
 import io.minitable.protocol.BlockChange;
 import io.minitable.sql.bind.Binder;
@@ -98,12 +97,8 @@ final class SavedQuery {
 
     private void commitWithTable(String name, TableSchema schema, NewRows rows) {
         context.markUnrepeatable();
-        TemporaryTables.OfSession temporaries = context.session().temporaries();
-        if (context.session().isChargedFor(name)) {
-            temporaries.charge(rows.sizeBytes());
-        }
         try (var hidden = new HiddenTables(context)) {
-            temporaries.add(name, () -> {
+            context.session().temporaries().add(name, () -> {
                 HiddenTables.Hidden table = hidden.create(ControlClient.creation(name, schema, List.of(), List.of()));
                 DefinitionsCommit.decide(
                         context,

@@ -9,6 +9,7 @@ import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.statement.TemporaryQuotas;
 import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Connection;
@@ -21,6 +22,7 @@ import io.minitable.rpc.memory.MemoryAccount;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a client from its start-up message to a session. */
@@ -29,6 +31,7 @@ public final class Login {
     private final Controllers controllers;
     private final OpenSessions sessions;
     private final TemporaryTables temporaries;
+    private final TemporaryQuotas quotas;
     private final Security security;
     private final MemoryAccount memory;
     private final SecureRandom random = new SecureRandom();
@@ -39,6 +42,7 @@ public final class Login {
         this.controllers = services.controllers();
         this.sessions = services.sessions();
         this.temporaries = services.temporaries();
+        this.quotas = services.quotas();
         this.security = security;
     }
 
@@ -57,16 +61,19 @@ public final class Login {
         SessionSettings settings = StartupSettings.read(role, database, parameters);
         settings.publish(KnownSettings.USER, user);
         settings.publish(KnownSettings.SUPERUSER, role.getKind() == SqlRole.Kind.ADMIN ? "on" : "off");
+        Supplier<SqlRole> presentRole = () -> role(user, roleId);
+        TemporaryQuotas.OfSession quota = quotas.new OfSession(presentRole);
         return new SessionState(
                 processId,
                 user,
                 roleId,
-                () -> role(user, roleId),
+                presentRole,
                 database,
                 settings,
                 new Transaction(settings, memory, cluster, BlockCommit::runImplicit),
                 new SeenWatermark(),
-                temporaries.new OfSession(),
+                temporaries.new OfSession(quota::requireRoomFor),
+                quota,
                 connection);
     }
 

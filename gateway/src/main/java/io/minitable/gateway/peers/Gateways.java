@@ -45,17 +45,32 @@ public final class Gateways {
 
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Replies<R>> askAll(
             Method<Q, R> method, Q request) {
-        return addresses()
-                .thenCompose(addresses -> Futures.all(addresses.stream()
-                                .map(address ->
-                                        ask(address, method, request).handle((reply, _) -> Optional.ofNullable(reply)))
-                                .toList())
-                        .thenApply(replies -> new Replies<>(
-                                replies.stream().flatMap(Optional::stream).toList(),
-                                IntStream.range(0, replies.size())
-                                        .filter(index -> replies.get(index).isEmpty())
-                                        .mapToObj(addresses::get)
-                                        .toList())));
+        return askEach(addresses(), method, request);
+    }
+
+    /** The same, but for this one. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Replies<R>> askOthers(
+            Method<Q, R> method, Q request) {
+        return askEach(
+                addresses()
+                        .thenApply(all -> all.stream()
+                                .filter(address -> !address.equals(self))
+                                .toList()),
+                method,
+                request);
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Replies<R>> askEach(
+            CompletableFuture<List<String>> asked, Method<Q, R> method, Q request) {
+        return asked.thenCompose(addresses -> Futures.all(addresses.stream()
+                        .map(address -> ask(address, method, request).handle((reply, _) -> Optional.ofNullable(reply)))
+                        .toList())
+                .thenApply(replies -> new Replies<>(
+                        replies.stream().flatMap(Optional::stream).toList(),
+                        IntStream.range(0, replies.size())
+                                .filter(index -> replies.get(index).isEmpty())
+                                .mapToObj(addresses::get)
+                                .toList())));
     }
 
     private CompletableFuture<List<String>> addresses() {

@@ -74,6 +74,7 @@ final class Session implements Shortcut.Ending {
             transaction.abandon();
             conversation.forgetStatements();
             state.temporaries().discard();
+            state.quota().close();
             prepared.clear();
             plans.clear();
             portals.closeAll();
@@ -183,6 +184,8 @@ final class Session implements Shortcut.Ending {
             portals.endTransaction(true);
             transaction.commit();
         }
+        state.settleQuota();
+        state.settings().reportHighestWatermark(state.seenWatermark().highest());
         state.settings().reportChanges(output::parameterStatus);
         isReady = true;
         output.ready(transaction.status().code());

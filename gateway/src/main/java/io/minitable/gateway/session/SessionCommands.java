@@ -138,6 +138,7 @@ final class SessionCommands {
             context.markWritten();
         }
         session.temporaries().discard();
+        session.quota().close();
         if (!what.equals(ALL)) {
             return;
         }

@@ -90,11 +90,10 @@ public final class HandOvers {
         }
         settings.setCarried(KnownSettings.MIN_MESSAGES, values.get(KnownSettings.MIN_MESSAGES));
         OptionalLong highest = client.lastWatermark().stream()
-                .map(last -> last + client.highestLead())
+                .map(watermark -> watermark + client.highestLead())
                 .findAny();
-        highest.ifPresentOrElse(
-                value -> settings.publishWatermarks(client.lastWatermark().orElseThrow(), value),
-                () -> settings.publish(KnownSettings.LAST_WATERMARK, ""));
+        long last = client.lastWatermark().orElse(0);
+        settings.publish(KnownSettings.LAST_WATERMARK, last == 0 ? "" : Long.toString(last));
         takeOver.accept(new Belongings(highest, client.receipt()));
         return client.dateStyle();
     }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * character, and numbers that only a gateway reads are in base 36. A {@code max_error} follows the rate, as in {@code auto~2%},
  * and a {@code client_min_messages} that hides notices follows the switches, as its first letter.
  * The last two places hold what the server keeps for a client: its last
- * watermark, followed by the lead of its highest if that has one, and its receipt.
+ * watermark, followed by the lead of its highest if that has one, and its receipt. A last watermark of 0 is none.
  *
  * @param values those that the client has set
  * @param receipt for its writes in doubt, or 0
@@ -105,9 +105,10 @@ record PooledSettings(
 
     private static String watermarks(SessionSettings settings) {
         String last = settings.get(KnownSettings.LAST_WATERMARK);
-        return last.isEmpty() || settings.highestWatermark() <= Long.parseLong(last)
+        long base = last.isEmpty() ? 0 : Long.parseLong(last);
+        return settings.highestWatermark() <= base
                 ? last
-                : last + "+" + Long.toString(settings.highestWatermark() - Long.parseLong(last), RADIX);
+                : base + "+" + Long.toString(settings.highestWatermark() - base, RADIX);
     }
 
     /** Empty if no gateway could have reported it. */

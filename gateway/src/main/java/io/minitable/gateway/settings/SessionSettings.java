@@ -100,9 +100,8 @@ public final class SessionSettings {
         unreportedChanges |= !value.equals(initial.put(name, value));
     }
 
-    /** Sets the watermark of the last read of a sample, and the highest so far. A pooler keeps both for its client. */
-    public void publishWatermarks(long last, long highest) {
-        publish(KnownSettings.LAST_WATERMARK, Long.toString(last));
+    /** Sets the watermark that the session's later reads must reach, which a pooler keeps for its client. */
+    public void reportHighestWatermark(long highest) {
         unreportedChanges |= highest != highestWatermark;
         highestWatermark = highest;
     }

@@ -8,6 +8,10 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.tree.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction has asked for, and has yet to commit. Only its {@link Locks} leave the gateway before that, so a rollback or a lost
@@ -25,6 +30,12 @@ import java.util.function.Supplier;
  */
 public final class HeldBlock implements AutoCloseable {
     private static final int MAX_TABLES = 1_000;
+
+    /** Twice the catalog, since an alteration has its table's columns as they were and as they will be. */
+    private static final int MAX_DEFINITION_BYTES = 16 << 20;
+
+    /** On the heap it is a message, a parsed schema and a part of the block's catalog. */
+    private static final int COPIES_OF_A_DEFINITION = 4;
 
     /** How much the block held at a savepoint. */
     record Mark(int definitions, int tableLocks, Map<Long, Long> bytesByTableId) {}
@@ -41,6 +52,7 @@ public final class HeldBlock implements AutoCloseable {
 
     private final Locks locks = new Locks(this);
 
+    private @Nullable Claim definitionsMemory;
     private boolean isImplicit = true;
     private Privilege needed = Privilege.ANALYST;
 
@@ -172,6 +184,32 @@ public final class HeldBlock implements AutoCloseable {
         return !ended.isEmpty();
     }
 
+    /** The size of its rows for temporary tables. */
+    long temporaryBytes() {
+        return byTableId.values().stream()
+                .filter(written -> TemporaryName.is(written.table().name()))
+                .mapToLong(written -> written.rows().sizeBytes())
+                .sum();
+    }
+
+    /** Claims the memory of its definitions, to which one has just been added. */
+    public void claimDefinitions(MemoryAccount memory) {
+        if (definitionsMemory == null) {
+            definitionsMemory = memory.claim(Use.KEPT);
+        }
+        if (definitionBytes() > MAX_DEFINITION_BYTES) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "a block can hold at most " + (MAX_DEFINITION_BYTES >> 20) + " MiB of definitions");
+        }
+        definitionsMemory.require(COPIES_OF_A_DEFINITION * definitionBytes(), "this block's definitions");
+    }
+
+    private long definitionBytes() {
+        return definitions.steps().stream()
+                .mapToLong(step -> step.change().getSerializedSize())
+                .sum();
+    }
+
     public boolean isEmpty() {
         return byTableId.isEmpty() && definitions.count() == 0;
     }
@@ -184,6 +222,9 @@ public final class HeldBlock implements AutoCloseable {
 
     void rollBackTo(Mark mark) {
         definitions.keepFirst(mark.definitions());
+        if (definitionsMemory != null) {
+            definitionsMemory.resize(COPIES_OF_A_DEFINITION * definitionBytes());
+        }
         byTableId.forEach(
                 (id, written) -> written.rows().rollBackTo(mark.bytesByTableId().getOrDefault(id, 0L)));
         locks.keepFirstTables(mark.tableLocks());
@@ -195,6 +236,9 @@ public final class HeldBlock implements AutoCloseable {
     @Override
     public void close() {
         locks.close();
+        if (definitionsMemory != null) {
+            definitionsMemory.close();
+        }
         byTableId.values().forEach(written -> written.rows().close());
         byTableId.clear();
     }

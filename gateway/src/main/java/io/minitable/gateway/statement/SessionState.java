@@ -31,6 +31,7 @@ public record SessionState(
         Transaction transaction,
         SeenWatermark seenWatermark,
         TemporaryTables.OfSession temporaries,
+        TemporaryQuotas.OfSession quota,
         Connection connection) {
 
     public Privilege privilege() {
@@ -99,11 +100,9 @@ public record SessionState(
         }
     }
 
-    /** Whether writes to this table of the catalog count against the session's limit. */
-    public boolean isChargedFor(String table) {
-        return temporaries.nameOf(table).isPresent()
-                && privilege() == Privilege.ANALYST
-                && !role.get().getMayCreate();
+    /** Counts against the user's limits only what the session still keeps. */
+    public void settleQuota() {
+        quota.settle(temporaries, transaction.held());
     }
 
     public Owner asOwner() {

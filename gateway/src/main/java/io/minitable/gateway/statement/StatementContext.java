@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.query.execute.HistoryRead;
 import io.minitable.query.execute.Notice;
 import io.minitable.query.execute.QueryContext;
@@ -292,10 +293,18 @@ public final class StatementContext {
             io.minitable.client.Table table,
             List<Write> writes,
             Function<List<Write>, List<CompletableFuture<WriteResult>>> sender) {
-        if (session.isChargedFor(table.name())) {
-            session.temporaries().charge(writes);
+        requireMayWriteTo(table);
+        if (session.quota().isChargedFor(table.name())) {
+            session.quota().charge(table.id(), TemporaryQuotas.sizeOf(writes));
         }
         return session.transaction().sentWrites().add(table, writes, sender.apply(writes));
+    }
+
+    /** For the moment at which rows take effect. The user may have been dropped, or lost a right, since their statement began. */
+    public void requireMayWriteTo(io.minitable.client.Table table) {
+        if (session.privilege() == Privilege.ANALYST && !session.owns(definitionOf(table.id(), table.name()))) {
+            session.require(Privilege.WRITER, "table " + table.name());
+        }
     }
 
     /** Blocks until no write of an earlier statement can still take effect. */
@@ -480,8 +489,8 @@ public final class StatementContext {
         }
         result.notices().forEach(this::send);
         result.watermark()
-                .ifPresent(watermark -> session.settings()
-                        .publishWatermarks(watermark, session.seenWatermark().highest()));
+                .ifPresent(watermark ->
+                        session.settings().publish(KnownSettings.LAST_WATERMARK, Long.toString(watermark)));
         return rows;
     }
 

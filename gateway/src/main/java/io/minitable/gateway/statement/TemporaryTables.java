@@ -2,7 +2,6 @@ package io.minitable.gateway.statement;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.minitable.client.Write;
 import io.minitable.control.ControlClient;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,11 +33,6 @@ import java.util.stream.Stream;
  * whose session it no longer has, and those of gateways that the controllers have long missed.
  */
 public final class TemporaryTables {
-    private static final int MAX_TABLES_A_SESSION = 32;
-
-    /** What one session may write to them, unless its user could as well fill a lasting table. */
-    private static final long MAX_BYTES_WITHOUT_RIGHTS = 256 << 20;
-
     private static final Duration SWEEP_PERIOD = Duration.ofSeconds(2);
 
     /** A gateway that was only paused keeps its sessions, and so for a while their tables. */
@@ -106,9 +101,14 @@ public final class TemporaryTables {
         /** A name stays here if its table is lost, and so never comes to mean the lasting table that it hid. */
         private final Set<String> names = new HashSet<>();
 
+        private final IntConsumer roomCheck;
         private long session = random.nextLong();
-        private long writtenBytes;
         private long version;
+
+        /** The check fails unless it may have so many. */
+        public OfSession(IntConsumer roomCheck) {
+            this.roomCheck = roomCheck;
+        }
 
         /** Differs whenever a name may have come to mean another table. The catalog shows that only later, or never. */
         public long version() {
@@ -135,15 +135,18 @@ public final class TemporaryTables {
                     .map(TemporaryName::name);
         }
 
-        /** Fails if the session would have too many tables. The map says for some names of the catalog whether they will have one. */
+        /** Fails if the user would have too many tables. The map says for some names of the catalog whether they will have one. */
         public void requireRoomFor(Map<String, Boolean> inCatalog) {
+            if (!ownNames(inCatalog, true).isEmpty()) {
+                roomCheck.accept(countAfter(inCatalog));
+            }
+        }
+
+        int countAfter(Map<String, Boolean> inCatalog) {
             Set<String> after = new HashSet<>(names);
             after.addAll(ownNames(inCatalog, true));
             after.removeAll(ownNames(inCatalog, false));
-            if (after.size() > MAX_TABLES_A_SESSION) {
-                throw SqlState.LIMIT_EXCEEDED.error(
-                        "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables and views");
-            }
+            return after.size();
         }
 
         private Set<String> ownNames(Map<String, Boolean> inCatalog, boolean haveTables) {
@@ -191,28 +194,10 @@ public final class TemporaryTables {
             version++;
         }
 
-        /** Counts these writes against the session's limit, and fails once that is passed. */
-        public void charge(List<Write> writes) {
-            charge(writes.stream()
-                    .mapToLong(write ->
-                            (long) write.key().bytes().length + write.value().size())
-                    .sum());
-        }
-
-        public void charge(long bytes) {
-            writtenBytes += bytes;
-            if (writtenBytes > MAX_BYTES_WITHOUT_RIGHTS) {
-                throw SqlState.LIMIT_EXCEEDED.error(
-                        "this session has written over " + (MAX_BYTES_WITHOUT_RIGHTS >> 20) + " MB to temporary tables",
-                        "An admin can lift the limit with GRANT CREATE ON SCHEMA public.");
-            }
-        }
-
         /** Gives them all up. */
         public void discard() {
             names.clear();
             version++;
-            writtenBytes = 0;
             if (openSessions.remove(session)) {
                 session = random.nextLong();
                 loop.execute(TemporaryTables.this::sweep);

@@ -10,6 +10,7 @@ import io.minitable.client.TableWrite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.statement.TemporaryQuotas;
 import io.minitable.protocol.Mutation;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.CommitHome;
@@ -19,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -70,7 +73,29 @@ final class AtomicCommit {
      */
     static long run(
             StatementContext context, List<Part> parts, @Nullable CommitHome home, Supplier<CommitAttempt> attempts) {
-        parts.forEach(part -> charge(context, part));
+        TemporaryQuotas.OfSession quota = context.session().quota();
+        // The rows that it commits are no longer the transaction's.
+        quota.chargeHeld(context.held());
+        Map<Long, Long> chargedByTableId = new HashMap<>();
+        try {
+            for (Part part : parts) {
+                if (quota.isChargedFor(part.table().name())) {
+                    long bytes = sizeOf(part.changes().get());
+                    quota.charge(part.table().id(), bytes);
+                    chargedByTableId.put(part.table().id(), bytes);
+                }
+            }
+            return runAttempts(context, parts, home, attempts);
+        } catch (RuntimeException failure) {
+            if (!(failure instanceof MinitableException error && error.is(SqlState.OUTCOME_UNKNOWN))) {
+                chargedByTableId.forEach(quota::refund);
+            }
+            throw failure;
+        }
+    }
+
+    private static long runAttempts(
+            StatementContext context, List<Part> parts, @Nullable CommitHome home, Supplier<CommitAttempt> attempts) {
         Part largest = Collections.max(
                 parts, Comparator.comparingLong(part -> part.changes().get().heapBytes(Sender.BATCHES_IN_FLIGHT)));
         while (true) {
@@ -98,13 +123,12 @@ final class AtomicCommit {
         }
     }
 
-    private static void charge(StatementContext context, Part part) {
-        if (context.session().isChargedFor(part.table().name())) {
-            Batches changes = part.changes().get();
-            for (List<Change> batch = changes.takeBatch(); !batch.isEmpty(); batch = changes.takeBatch()) {
-                context.session().temporaries().charge(Lists.transform(batch, Change::write));
-            }
+    private static long sizeOf(Batches changes) {
+        long bytes = 0;
+        for (List<Change> batch = changes.takeBatch(); !batch.isEmpty(); batch = changes.takeBatch()) {
+            bytes += TemporaryQuotas.sizeOf(Lists.transform(batch, Change::write));
         }
+        return bytes;
     }
 
     private long attempt(List<Part> parts, @Nullable CommitHome home) {
@@ -113,6 +137,8 @@ final class AtomicCommit {
             settle(flights.remove());
         }
         while (true) {
+            var _ = context.services().controllers().currentCatalog(context.cancellation());
+            parts.forEach(part -> context.requireMayWriteTo(part.table()));
             List<Staged> last = takeUnsent();
             switch (awaitOutcome(home == null ? attempt.commit(writes(last)) : attempt.commit(writes(last), home))) {
                 case CommitResult.Committed(long timestamp) -> {

@@ -174,6 +174,7 @@ final class Delivery {
                     }
                 }
             });
+            context.session().quota().chargeHeld(context.held());
         } catch (RuntimeException failure) {
             rows.rollBackTo(start);
             throw failure;

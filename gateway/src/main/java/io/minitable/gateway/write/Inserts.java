@@ -49,7 +49,7 @@ final class Inserts {
         }
         try (Spool changes = Spool.of(context);
                 SeenKeys keys = new SeenKeys(
-                        context.services().memory(), context.services().spools())) {
+                        context.services().memory(), context.session().quota().spool())) {
             if (conflict.assignments().isEmpty()) {
                 insertMissing(changes, keys);
             } else {

@@ -27,7 +27,7 @@ final class LoneCommit implements AutoCloseable {
 
     private SeenKeys noKeys() {
         return SeenKeys.withValues(
-                context.services().memory(), context.services().spools());
+                context.services().memory(), context.session().quota().spool());
     }
 
     /**

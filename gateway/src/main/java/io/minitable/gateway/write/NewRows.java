@@ -31,13 +31,13 @@ public final class NewRows implements AutoCloseable {
     private final Mutation.Kind kind;
     private boolean repeatsKey;
     private long count;
-    private long sizeBytes;
 
     public NewRows(StatementContext context, Table.Stored table) {
         this.context = context;
         this.table = table;
         this.kind = plainKind(context.session(), table);
-        this.keys = new SeenKeys(context.services().memory(), context.services().spools());
+        this.keys = new SeenKeys(
+                context.services().memory(), context.session().quota().spool());
         this.spool = Spool.of(context);
     }
 
@@ -56,7 +56,6 @@ public final class NewRows implements AutoCloseable {
         }
         spool.add(change);
         count++;
-        sizeBytes += change.sizeBytes();
     }
 
     /** Gives the rows back, in place of writing them. */
@@ -100,10 +99,6 @@ public final class NewRows implements AutoCloseable {
 
     public long count() {
         return count;
-    }
-
-    public long sizeBytes() {
-        return sizeBytes;
     }
 
     void write(Delivery delivery) {

@@ -39,7 +39,8 @@ final class Returning implements Rows {
     Returning(StatementContext context, BoundWrite write) {
         this.context = context;
         this.write = write;
-        this.written = new Spool(context.services().spools(), context.services().memory(), BATCH_BYTES);
+        this.written =
+                new Spool(context.session().quota().spool(), context.services().memory(), BATCH_BYTES);
         this.claim = context.services().memory().claim(Use.RETURNED);
         this.spare = context.services().memory().claim(Use.SPARE);
     }

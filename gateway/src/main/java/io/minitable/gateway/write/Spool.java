@@ -55,7 +55,7 @@ final class Spool implements Batches, AutoCloseable {
     }
 
     static Spool of(StatementContext context) {
-        return new Spool(context.services().spools(), context.services().memory());
+        return new Spool(context.session().quota().spool(), context.services().memory());
     }
 
     void add(Change change) {

@@ -50,7 +50,8 @@ final class SpooledRows implements HeldRows {
         this.locks = context.held().locks();
         this.table = table;
         this.hasRivals = !isNew() && !TemporaryName.is(table.name());
-        this.log = new HeldLog(context.services().spools(), context.services().memory());
+        this.log = new HeldLog(
+                context.session().quota().spool(), context.services().memory());
     }
 
     /** Where the session's transaction holds its writes to the table. */

@@ -78,4 +78,17 @@ class SpoolTest {
                 .withImage(ByteString.copyFromUtf8("image"))
                 .committedAt(number + 1);
     }
+
+    @Test
+    void oneUsersShareLeavesHalfOfTheSpaceToOthers() {
+        var space = new SpoolSpace(folder, () -> 1_000, new SimpleMeterRegistry());
+        SpoolSpace share = space.share(Long.MAX_VALUE);
+        share.reserve(500);
+
+        assertThatThrownBy(() -> share.reserve(1)).hasMessageContaining("this user's share");
+        space.reserve(500);
+        assertThatThrownBy(() -> space.reserve(1)).hasMessageContaining("the gateway's spool");
+        share.release(500);
+        space.reserve(500);
+    }
 }

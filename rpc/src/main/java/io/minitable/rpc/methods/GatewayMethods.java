@@ -3,11 +3,13 @@ package io.minitable.rpc.methods;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ListSessionsRequest;
 import io.minitable.protocol.LockWaitList;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.PanelList;
 import io.minitable.protocol.RecentHistogramList;
 import io.minitable.protocol.SessionList;
 import io.minitable.protocol.SlowStatementList;
 import io.minitable.protocol.StopSessionRequest;
+import io.minitable.protocol.TemporaryUsage;
 import io.minitable.rpc.Method;
 
 /** What gateways ask of each other, so that any of them can show and stop the sessions of all. */
@@ -30,6 +32,9 @@ public final class GatewayMethods {
     /** It needs {@code Gate.TRANSACTION_LOCKS}. */
     public static final Method<Empty, LockWaitList> LIST_LOCK_WAITS =
             Method.live("gateway.list_lock_waits", Empty.parser(), LockWaitList.parser());
+
+    public static final Method<Owner, TemporaryUsage> TEMPORARY_USAGE =
+            Method.live("gateway.temporary_usage", Owner.parser(), TemporaryUsage.parser());
 
     private GatewayMethods() {}
 }
