@@ -33,4 +33,4 @@ No test runs the background rounds of real nodes for that long.
 Each result in use costs a scan about every 15 minutes. At 700 shapes of the largest sample and 150 ms each, that is a tenth of a core. It was not measured, since no benchmark runs so long.
 Two things stay on a panel's path: reading a side again, and building a final step's dataflow again after its groups or its side were renewed.
 
-What a replica caches beside its blocks has no lifetime: computed columns, look-up tables and indexes of times. A fault there makes fresh scans wrong too, until the entry is evicted, and no audit reads it. That was so in 0.5.0.
+What a replica caches beside its blocks has no lifetime: computed columns, look-up tables and indexes of times. A fault there makes fresh scans wrong too, until the entry is evicted, and no audit reads it. That was so in 0.5.0. In 0.7 they [have one](bugs/derived-values-keep-a-flipped-bit.md), and results' are shorter.

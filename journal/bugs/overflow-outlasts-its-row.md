@@ -9,8 +9,10 @@ showing the key `0` after all its rows had changed to `-0`.
 only in new groups.
 
 **Fix.** A total that is not finite is in doubt once enough has been removed to undo an overflow. Doubting it at any removal would have recomputed every
-panel over a stored NaN at each refresh. A `-0` among the keys of a change makes the gateway fetch the groups anew.
+panel over a stored NaN at each refresh. A shard whose rows have a key of `-0` sends plain rows, which no gateway keeps, and a final step that meets one
+starts again and keeps nothing. A check of the keys on the gateway alone missed a group that has both zeros: its key is that of its first row, and the change that removes the last `0` has no `-0` in it.
 
-**Cost.** One fetch in those cases.
+**Cost.** One fetch after an overflow. A panel that groups by `-0`, as `round(x)` of a negative float can, is scanned at each refresh that removes a row, where that used to depend on which zero came first.
 
-**Test.** `CancellingSumsTest.aRepeatedPanelForgetsAnOverflowAndAZeroWithTheirRows`.
+**Test.** `CancellingSumsTest.aRepeatedPanelForgetsAnOverflowAndAZeroWithTheirRows`. In `StandingResultsTest`: `aSumThatHasOverflowedIsRightOnceTheRowHasGone`,
+`aGroupShowsAZeroThatOneOfItsRowsStillHas` and `aGroupOfGroupsShowsAZeroThatOneOfThemStillHas`.

@@ -33,6 +33,7 @@ import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.SampleRole;
 import io.minitable.tablet.TabletRole;
 import io.minitable.tablet.storage.StoreException;
+import io.minitable.vector.heap.Heap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +83,7 @@ final class Node {
         PrometheusMeterRegistry meters = newMeters(folder.path());
         ProcessEnvironment environment =
                 ProcessEnvironment.start(folder.self(), options.settings(), meters, Node::halt);
+        Heap.reclaimFrom(environment.memory().caches());
         boolean awaitsRaise = remembersOldVersion || folder.hadFirstFormat();
         if (awaitsRaise) {
             requireNoOldController(environment, options.controllers());

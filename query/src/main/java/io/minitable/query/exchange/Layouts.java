@@ -7,6 +7,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.Sampling;
 import io.minitable.planner.Gathering;
 import io.minitable.planner.Read;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
@@ -27,7 +28,7 @@ final class Layouts {
 
     private static final int MAX_WAYS = 64;
 
-    private final ShapeCache<Layout> recent = new ShapeCache<>(MAX_BYTES);
+    private final ShapeCache<Layout> recent = new ShapeCache<>(MAX_BYTES, CacheBudget.unlimited());
 
     private record Scope(
             long tableId,

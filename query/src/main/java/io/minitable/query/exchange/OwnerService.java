@@ -66,7 +66,7 @@ public final class OwnerService {
                 new Spools(folder, environment.memory(), environment.settings(), unreported),
                 unreported);
         this.owner = new PartitionOwner(
-                environment.memory().setAside(environment.settings(), "sample.partition_memory", 5),
+                environment.memory().cacheBytes(environment.settings(), "sample.partition_memory", 5),
                 environment.memory());
         this.background = environment.newBackgroundWorker("sample-standby", 1);
         new StandingUpkeep(environment, owner.standing(), fetcher, new WatermarkReader(environment, cluster)).start();

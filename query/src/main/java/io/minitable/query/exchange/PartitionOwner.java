@@ -32,7 +32,7 @@ public final class PartitionOwner {
         MeterRegistry unreported = new SimpleMeterRegistry();
         this.memory = memory;
         this.standing = new StandingResults(maxBytes / 2, memory, unreported);
-        this.dataflows = new Dataflows(maxBytes / 2, unreported);
+        this.dataflows = new Dataflows(maxBytes / 2, memory.caches(), unreported);
     }
 
     /** Whether an {@link #answer} would probably start from kept groups, or from those that another query is merging. */

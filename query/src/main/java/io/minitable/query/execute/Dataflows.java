@@ -1,14 +1,13 @@
 package io.minitable.query.execute;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.memory.CacheBudget;
+import io.minitable.rpc.memory.LruCache;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Relation;
 import io.minitable.types.SqlType;
@@ -44,12 +43,12 @@ public final class Dataflows {
     private final MeterRegistry meters;
 
     /** Apart, so that a few dataflows of a million groups cannot push out thousands of small ones. */
-    private final Cache<Object, Slot> small;
+    private final LruCache<Object, Slot> small;
 
-    private final Cache<Object, Slot> large;
+    private final LruCache<Object, Slot> large;
 
     /** The rows of dimensions, by the name of their content and by their types. */
-    private final Cache<Object, Page> sides;
+    private final LruCache<Object, Page> sides;
 
     private static final class Slot {
         private final Semaphore turn = new Semaphore(1, true);
@@ -57,26 +56,27 @@ public final class Dataflows {
         private volatile long sizeBytes;
     }
 
-    public Dataflows(long maxBytes, MeterRegistry meters) {
+    public Dataflows(long maxBytes, CacheBudget budget, MeterRegistry meters) {
         this.meters = meters;
-        this.small = newCache(maxBytes / 4, ShapeCache.IDLE_LIMIT, slot -> slot.sizeBytes);
-        this.large = newCache(maxBytes - maxBytes / 4 - maxBytes / 8, ShapeCache.IDLE_LIMIT, slot -> slot.sizeBytes);
-        this.sides = newCache(maxBytes / 8, Lifetime.OF_SIDES, Page::sizeBytes);
+        this.small = newCache(maxBytes / 4, budget, ShapeCache.IDLE_LIMIT, slot -> slot.sizeBytes);
+        this.large =
+                newCache(maxBytes - maxBytes / 4 - maxBytes / 8, budget, ShapeCache.IDLE_LIMIT, slot -> slot.sizeBytes);
+        this.sides = newCache(maxBytes / 8, budget, Lifetime.OF_SIDES, Page::sizeBytes);
     }
 
     /** It evicts by recency alone. One that admits by frequency keeps the dataflows of ended lineages, and turns their successors away. */
-    private static <V> Cache<Object, V> newCache(long maxBytes, Duration limit, ToLongFunction<V> bytes) {
-        return CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .expireAfterWrite(limit)
-                .maximumWeight(maxBytes)
-                .<Object, V>weigher((_, value) -> Ints.saturatedCast(SLOT_BYTES + bytes.applyAsLong(value)))
-                .build();
+    private static <V> LruCache<Object, V> newCache(
+            long maxBytes, CacheBudget budget, Duration life, ToLongFunction<V> bytes) {
+        return new LruCache<>(
+                new LruCache.Limits(maxBytes, life),
+                value -> SLOT_BYTES + bytes.applyAsLong(value),
+                budget,
+                System::nanoTime);
     }
 
     /** For a node that answers no panels. */
     static Dataflows none() {
-        return new Dataflows(0, new SimpleMeterRegistry());
+        return new Dataflows(0, CacheBudget.unlimited(), new SimpleMeterRegistry());
     }
 
     /** One run of a dataflow, which nobody else has meanwhile. */
@@ -114,7 +114,7 @@ public final class Dataflows {
                 slot.sizeBytes = slot.dataflow.sizeBytes();
                 boolean isSmall = slot.sizeBytes <= MAX_SMALL_BYTES;
                 (isSmall ? small : large).put(key, slot);
-                (isSmall ? large : small).invalidate(key);
+                (isSmall ? large : small).remove(key);
             } finally {
                 slot.turn.release();
             }
@@ -124,7 +124,7 @@ public final class Dataflows {
     /** A side as a page with a history, by which a dataflow knows that nothing has changed since its last run. */
     Page pageOf(Broadcast side, List<SqlType> types, Supplier<Page> decoder) {
         Object key = List.of(side.name(), types);
-        Page known = sides.getIfPresent(key);
+        Page known = sides.find(key);
         if (known != null) {
             return known;
         }
@@ -145,8 +145,7 @@ public final class Dataflows {
      * @param keptRows how many rows those pages have that have a lineage
      */
     public Loan borrow(Object key, long keptRows, Dataflow.Host host) {
-        Slot slot = Objects.requireNonNullElseGet(
-                large.getIfPresent(key), () -> small.asMap().computeIfAbsent(key, _ -> new Slot()));
+        Slot slot = Objects.requireNonNullElseGet(large.find(key), () -> small.get(key, Slot::new));
         for (long nanos = NANOS_TO_LOWER + keptRows * NANOS_A_ROW; nanos >= 0; nanos -= NANOS_BETWEEN_CHECKS) {
             if (Uninterruptibles.tryAcquireUninterruptibly(
                     slot.turn, Duration.ofNanos(Math.min(nanos, NANOS_BETWEEN_CHECKS)))) {

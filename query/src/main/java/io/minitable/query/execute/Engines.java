@@ -37,7 +37,8 @@ final class Engines implements AutoCloseable {
 
     Engines(Path directory, MemoryAccount memory, Settings settings, MeterRegistry meters) {
         this.spools = new Spools(Folders.create(directory), memory, settings, meters);
-        this.dataflows = new Dataflows(memory.setAside(settings, "gateway.final_step_memory", 8), meters);
+        this.dataflows =
+                new Dataflows(memory.cacheBytes(settings, "gateway.final_step_memory", 8), memory.caches(), meters);
         var options = new WorkerOptions(
                 settings.bytes("gateway.query_memory", 1L << 30),
                 settings.count(

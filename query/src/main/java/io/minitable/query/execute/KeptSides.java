@@ -1,9 +1,6 @@
 package io.minitable.query.execute;
 
 import com.google.common.base.Ticker;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.MinitableException;
@@ -11,6 +8,8 @@ import io.minitable.planner.JoinedPlan;
 import io.minitable.planner.Read;
 import io.minitable.planner.Side;
 import io.minitable.query.fetch.Cancellation;
+import io.minitable.rpc.memory.CacheBudget;
+import io.minitable.rpc.memory.LruCache;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Table;
 import io.minitable.vector.scan.Lifetime;
@@ -38,7 +37,7 @@ final class KeptSides {
     /** About what the plans in a key take. */
     private static final int KEY_BYTES = 32 << 10;
 
-    private final Cache<List<JoinedPlan>, Kept> kept;
+    private final LruCache<List<JoinedPlan>, Kept> kept;
     private final Map<List<JoinedPlan>, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
     private final Counter reused;
     private final Counter computed;
@@ -60,16 +59,13 @@ final class KeptSides {
 
     private record Origin(Table.Stored table, boolean isSource) {}
 
-    KeptSides(long maxBytes, MeterRegistry meters, Ticker clock) {
-        this.kept = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .softValues()
-                .maximumWeight(maxBytes)
-                .ticker(clock)
-                .expireAfterWrite(Lifetime.OF_SIDES)
-                .<List<JoinedPlan>, Kept>weigher((_, entry) -> Ints.saturatedCast(KEY_BYTES
-                        + entry.rows.stream().mapToLong(Broadcast::bytes).sum()))
-                .build();
+    KeptSides(long maxBytes, CacheBudget budget, MeterRegistry meters, Ticker clock) {
+        this.kept = new LruCache<>(
+                new LruCache.Limits(maxBytes, Lifetime.OF_SIDES),
+                entry -> KEY_BYTES
+                        + entry.rows.stream().mapToLong(Broadcast::bytes).sum(),
+                budget,
+                clock::read);
         this.reused = counter("reused", meters);
         this.computed = counter("computed", meters);
     }
@@ -96,7 +92,7 @@ final class KeptSides {
         List<Supplier<Boolean>> checks = new ArrayList<>();
         for (List<Side> sides : keptTogether(plan, versions)) {
             List<JoinedPlan> key = keyOf(sides);
-            Kept entry = kept.getIfPresent(key);
+            Kept entry = kept.find(key);
             if (entry == null || !entry.isSteady.get()) {
                 return Optional.empty();
             }
@@ -194,7 +190,7 @@ final class KeptSides {
             try {
                 for (boolean hasWaited = false; ; hasWaited = true) {
                     // An entry that is older than all the answers held just before the first of them.
-                    Kept entry = kept.getIfPresent(key);
+                    Kept entry = kept.find(key);
                     Map<Origin, Object> now = versionsOf(key, versions);
                     if (entry != null && confirms(entry, now)) {
                         return entry.rows;

@@ -28,7 +28,7 @@ final class PlanReader {
         long memoryBytes =
                 settings.bytes("gateway.join_memory", Runtime.getRuntime().maxMemory() / 4);
         this.engines = engines;
-        this.kept = new KeptSides(memoryBytes, meters, Ticker.systemTicker());
+        this.kept = new KeptSides(memoryBytes, engines.spools().memory().caches(), meters, Ticker.systemTicker());
         this.maxSideBytes = memoryBytes / 2;
     }
 

@@ -76,7 +76,7 @@ public final class StandingResults {
             Fragment.@Nullable Top top) {}
 
     public StandingResults(MemoryAccount memory, Settings settings, MeterRegistry meters) {
-        this(memory.setAside(settings, "gateway.standing_memory", 5), memory, meters);
+        this(memory.cacheBytes(settings, "gateway.standing_memory", 5), memory, meters);
     }
 
     public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters) {
@@ -87,7 +87,7 @@ public final class StandingResults {
     public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters, Ticker clock) {
         this.clock = clock;
         this.maxBytes = maxBytes;
-        this.cache = new ShapeCache<>(maxBytes);
+        this.cache = new ShapeCache<>(maxBytes, memory.caches());
         this.memory = memory;
         Gauge.builder("minitable.gateway.standing.bytes", cache::sizeBytes)
                 .description("Memory of the merged groups that are kept for repeated queries")

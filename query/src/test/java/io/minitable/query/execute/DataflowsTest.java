@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.types.SqlType;
@@ -19,7 +20,7 @@ class DataflowsTest {
     private static final Relation QUERY = new Relation.Raw("read", List.of(new Variable(1, "n", SqlType.BIGINT)));
     private static final int MANY_ROWS = 200_000;
 
-    private final Dataflows dataflows = new Dataflows(8 << 20, new SimpleMeterRegistry());
+    private final Dataflows dataflows = new Dataflows(8 << 20, CacheBudget.unlimited(), new SimpleMeterRegistry());
 
     @Test
     void largeDataflowsPushOutOnlyEachOtherAndTheOldestFirst() {

@@ -16,6 +16,7 @@ import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
 import io.minitable.rpc.KnownFields;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.scheduling.Requester;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.BroadcastCache;
@@ -25,6 +26,7 @@ import io.minitable.sql.fragment.Step;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.derive.Derivations;
 import io.minitable.vector.derive.QueryDeriver;
+import io.minitable.vector.scan.Lifetime;
 import io.minitable.vector.scan.Results;
 import io.minitable.vector.scan.ScanExecutor;
 import io.minitable.vector.scan.ScanPool;
@@ -92,7 +94,7 @@ final class LiveShards implements Shards, AutoCloseable {
     }
 
     private ScanExecutor newServer() {
-        return new ScanExecutor(pool, 256 << 20, 256 << 20, folder, clock);
+        return new ScanExecutor(pool, 256 << 20, 256 << 20, folder, CacheBudget.unlimited(), clock);
     }
 
     /** Starts again with one shard. */
@@ -195,7 +197,7 @@ final class LiveShards implements Shards, AutoCloseable {
         Iterator<Step.Join> joins = read.fragment().joins().iterator();
         Fragment sent = Fragments.decode(Fragments.encode(read.fragment()))
                 .mapJoins(join -> join.withSide(joins.next().side()));
-        var sides = new BroadcastCache(Long.MAX_VALUE);
+        var sides = new BroadcastCache(Long.MAX_VALUE, Lifetime.OF_SENT_SIDES, CacheBudget.unlimited());
         earlierSides.forEach(side -> IntStream.range(0, side.batches().size())
                 .forEach(index -> sides.add(BroadcastBatch.newBuilder()
                         .setName(side.name())

@@ -95,7 +95,7 @@ final class LocalTables implements AutoCloseable {
     private final Spools spools;
     private final ConstantFolder constants = new ConstantFolder();
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
-    private final Dataflows dataflows = new Dataflows(Runtime.getRuntime().maxMemory() / 8, meters);
+    private final Dataflows dataflows = new Dataflows(Runtime.getRuntime().maxMemory() / 8, memory.caches(), meters);
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();

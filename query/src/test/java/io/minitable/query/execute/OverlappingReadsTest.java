@@ -18,6 +18,7 @@ import io.minitable.planner.Read;
 import io.minitable.planner.Side;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Relation;
@@ -47,7 +48,7 @@ class OverlappingReadsTest implements KeptSides.Versions {
                     new Side("cities", new JoinedPlan(planOf("of cities")), null, true),
                     new Side("leaders", new JoinedPlan(planOf("of leaders")), null, false)));
     private final ManualClock clock = new ManualClock();
-    private final KeptSides kept = new KeptSides(1 << 20, new SimpleMeterRegistry(), clock);
+    private final KeptSides kept = new KeptSides(1 << 20, CacheBudget.unlimited(), new SimpleMeterRegistry(), clock);
     private volatile Supplier<Object> version = () -> 1;
 
     @Test

@@ -439,6 +439,64 @@ class StandingResultsTest {
         gateway.check(sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*)", "max(score)", "count(DISTINCT visitor)"})
+    void aSumThatHasOverflowedIsRightOnceTheRowHasGone(String beside) {
+        load(2_000, new SplittableRandom(12));
+        List<Long> ids = shards.table.rows().stream()
+                .map(row -> (Long) row.getFirst())
+                .sorted()
+                .toList();
+        String sql = "SELECT sum(CASE WHEN id IN (%d, %d) THEN 1e308 ELSE score END), %s FROM clicks"
+                .formatted(ids.get(0), ids.get(1), beside);
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        gateway.fetch(sql).close();
+
+        shards.table.deleteIf(row -> row.getFirst().equals(ids.get(1)));
+        shards.watermark = shards.table.now();
+
+        gateway.check(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*)", "max(score)", "count(DISTINCT visitor)"})
+    void aGroupShowsAZeroThatOneOfItsRowsStillHas(String total) {
+        for (String sign : List.of("", "-")) {
+            String sql = "SELECT %s(CASE WHEN id < 100 THEN 1 ELSE -1 END * abs(score) * 0), %s FROM clicks GROUP BY 1"
+                    .formatted(sign, total);
+            load(2_000, new SplittableRandom(12));
+            var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+            gateway.fetch(sql).close();
+
+            shards.table.deleteIf(row -> (Long) row.getFirst() < 100);
+            shards.watermark = shards.table.now();
+
+            assertThat(firstValue(sql, gateway)).as(sql).hasToString(sign.isEmpty() ? "-0.0" : "0.0");
+        }
+    }
+
+    @Test
+    void aGroupOfGroupsShowsAZeroThatOneOfThemStillHas() {
+        String sql = """
+                SELECT zero, count(*)
+                FROM (SELECT (max(id) - 99.5::float8) * -0.0::float8 AS zero FROM clicks GROUP BY id / 100) t GROUP BY 1""";
+        shards.load(new LiveTable(2_000, new SplittableRandom(12)));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        assertThat(firstValue(sql, gateway)).hasToString("0.0");
+
+        shards.table.deleteIf(row -> (Long) row.getFirst() < 100);
+        shards.watermark = shards.table.now();
+
+        assertThat(firstValue(sql, gateway)).hasToString("-0.0");
+    }
+
+    private static Object firstValue(String sql, Gateway gateway) {
+        PreparedQuery query = tables.prepare(sql, "100%");
+        return tables.readingFrom(gateway::fetch, () -> tables.run(query, query.plan(1L), 1))
+                .getFirst()
+                .getFirst();
+    }
+
     private static void disturb(RandomGenerator random) {
         switch (random.nextInt(30)) {
             case 0, 8 -> shards.split(random.nextDouble());

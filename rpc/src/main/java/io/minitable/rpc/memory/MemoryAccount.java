@@ -12,10 +12,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A node's account of the bytes that requests, connections and results hold. All uses together may take half of the heap, or less beside large caches.
- * Each has a limit of its own, and can count on a quarter of that whatever the others hold. Any thread may use it.
+ * A node's account of the bytes that requests, connections and results hold. All uses together may take half of the heap.
+ * Each has a limit of its own, and can count on a quarter of that whatever the others hold. The node's {@linkplain #caches caches} get
+ * what the uses leave. Any thread may use it.
  */
 public final class MemoryAccount {
     private static final int ASSURED_SHARE = 4;
@@ -26,8 +28,9 @@ public final class MemoryAccount {
     private final long heapBytes;
     private final Map<Use, Long> usedBytes = new EnumMap<>(Use.class);
     private final Set<Claim> waiting = new LinkedHashSet<>();
-    private long totalBytes;
-    private long cacheBytes;
+    private final CacheBudget caches = new CacheBudget(this::cacheLimitBytes);
+    private final AtomicLong fixedCacheBytes = new AtomicLong();
+    private final AtomicLong totalBytes = new AtomicLong();
 
     public MemoryAccount(long heapBytes) {
         this.heapBytes = heapBytes;
@@ -41,26 +44,45 @@ public final class MemoryAccount {
                     .description("Memory that requests, connections and results hold")
                     .register(meters);
         }
+        Gauge.builder("minitable.memory.cached.bytes", caches::usedBytes)
+                .description("Memory of the caches that give way to requests")
+                .register(meters);
         Gauge.builder("minitable.memory.waiting", this::waitingCount)
                 .description("Statements that wait for memory")
                 .register(meters);
         return this;
     }
 
+    /** The budget that the node's caches share. */
+    public CacheBudget caches() {
+        return caches;
+    }
+
+    /** Two fifths of the heap, or what the uses leave of five eighths. That is below the level at which the engine refuses a query. */
+    private long cacheLimitBytes() {
+        return Math.max(0, Math.min(heapBytes / 5 * 2, heapBytes / 8 * 5 - totalBytes.get()) - fixedCacheBytes.get());
+    }
+
     /**
-     * The size that a setting gives a cache, which is then set aside for it. So caches and uses together leave an eighth of the heap.
+     * The most that a setting allows one cache, within the {@link #caches budget} of all.
      *
      * @param heapShare the heap divided by this is the default
      */
-    public synchronized long setAside(Settings settings, String setting, int heapShare) {
+    public long cacheBytes(Settings settings, String setting, int heapShare) {
         long bytes = settings.orZero().bytes(setting, heapBytes / heapShare);
-        if (bytes > heapBytes / 4 * 3 - cacheBytes) {
+        if (bytes > heapBytes / 4 * 3) {
             throw SqlState.CONFIGURATION_ERROR.error(
-                    "%s and the other caches would take over three quarters of the Java heap, which is %d MB"
+                    "%s would take over three quarters of the Java heap, which is %d MB"
                             .formatted(setting, heapBytes >> 20),
                     "Lower it, or give the node a larger heap with -Xmx.");
         }
-        cacheBytes += bytes;
+        return bytes;
+    }
+
+    /** The same for a small cache that never gives way. The budget of the others is less by so much. */
+    public long setAside(Settings settings, String setting, int heapShare) {
+        long bytes = cacheBytes(settings, setting, heapShare);
+        fixedCacheBytes.addAndGet(bytes);
         return bytes;
     }
 
@@ -89,8 +111,7 @@ public final class MemoryAccount {
     public synchronized boolean hasRoom(Use use, long moreBytes) {
         long afterBytes = usedBytes(use) + moreBytes;
         return afterBytes <= limitBytes(use)
-                && (totalBytes + moreBytes <= Math.min(heapBytes / 2, heapBytes / 8 * 7 - cacheBytes)
-                        || afterBytes <= limitBytes(use) / ASSURED_SHARE);
+                && (totalBytes.get() + moreBytes <= heapBytes / 2 || afterBytes <= limitBytes(use) / ASSURED_SHARE);
     }
 
     boolean resize(Claim claim, long bytes, boolean mayRefuse) {
@@ -105,18 +126,23 @@ public final class MemoryAccount {
             granted = frees && !waiting.isEmpty() ? grantWaiting() : List.of();
         }
         granted.forEach(grant -> grant.complete(true));
+        caches.enforce();
         return true;
     }
 
-    synchronized CompletableFuture<Boolean> request(Claim claim, long bytes) {
-        claim.wantedBytes = bytes;
-        claim.grant = new CompletableFuture<>();
-        if (grant(claim)) {
-            claim.grant.complete(true);
-        } else {
-            waiting.add(claim);
+    CompletableFuture<Boolean> request(Claim claim, long bytes) {
+        var grant = new CompletableFuture<Boolean>();
+        synchronized (this) {
+            claim.wantedBytes = bytes;
+            claim.grant = grant;
+            if (grant(claim)) {
+                grant.complete(true);
+            } else {
+                waiting.add(claim);
+            }
         }
-        return claim.grant;
+        caches.enforce();
+        return grant;
     }
 
     private boolean allows(Claim claim, long bytes) {
@@ -145,7 +171,7 @@ public final class MemoryAccount {
     private void book(Claim claim, long bytes) {
         usedBytes.merge(claim.use.orSmall(claim.bytes), -claim.bytes, Long::sum);
         usedBytes.merge(claim.use.orSmall(bytes), bytes, Long::sum);
-        totalBytes += bytes - claim.bytes;
+        totalBytes.addAndGet(bytes - claim.bytes);
         claim.bytes = bytes;
     }
 }

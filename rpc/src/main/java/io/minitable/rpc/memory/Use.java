@@ -31,6 +31,8 @@ public enum Use {
     FETCHES("the rows to be fetched", 8, 256 << 10),
     /** Large rows that a client has yet to take. */
     OUTPUT("the rows to be sent", 8, 256 << 10),
+    /** The sides of the joins of a sample server's open queries. */
+    SIDES("the sides of joins", 4, 0),
     /** What a server answers to reads, until it is sent. */
     REPLIES("replies", 4, 0, 40 << 20),
     /** The files that backups, verifications and restores read and write, and their rows. */

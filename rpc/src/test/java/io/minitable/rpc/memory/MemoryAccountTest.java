@@ -96,13 +96,9 @@ class MemoryAccountTest {
     }
 
     @Test
-    void largeCachesLeaveLessToTheUsesAndCannotTakeItAll() {
-        assertThat(account.setAside(Settings.defaults(), "first", 2)).isEqualTo(512 * MB);
-        holding(Use.STATEMENTS, 256 * MB);
-
-        assertThat(account.hasRoom(Use.SPARE, 128 * MB)).isTrue();
-        assertThat(account.hasRoom(Use.SPARE, 129 * MB)).isFalse();
-        assertThatThrownBy(() -> account.setAside(Settings.defaults(), "second", 3))
-                .hasMessageContaining("second and the other caches");
+    void noSettingGivesOneCacheNearlyAllTheHeap() {
+        assertThat(account.cacheBytes(Settings.defaults(), "half", 2)).isEqualTo(512 * MB);
+        assertThatThrownBy(() -> account.cacheBytes(Settings.defaults(), "all", 1))
+                .hasMessageContaining("all would take over three quarters");
     }
 }

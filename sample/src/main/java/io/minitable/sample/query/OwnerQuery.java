@@ -19,9 +19,11 @@ final class OwnerQuery implements PageSource<ShardSession> {
 
     private final OwnerService owner;
     private final SampleQueryRequest request;
+    private final Runnable onClose;
     private @Nullable Iterator<QueryPage> pages;
 
-    OwnerQuery(OwnerService owner, SampleQueryRequest request) {
+    OwnerQuery(OwnerService owner, SampleQueryRequest request, Runnable onClose) {
+        this.onClose = onClose;
         this.owner = owner;
         this.request = request;
     }
@@ -45,5 +47,7 @@ final class OwnerQuery implements PageSource<ShardSession> {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        onClose.run();
+    }
 }

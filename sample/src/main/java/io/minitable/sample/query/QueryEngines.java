@@ -1,5 +1,6 @@
 package io.minitable.sample.query;
 
+import com.google.common.base.Ticker;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -8,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.duckdb.worker.WorkerOptions;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.vector.derive.Derivations;
 import io.minitable.vector.scan.Rescan;
 import io.minitable.vector.scan.ScanExecutor;
@@ -35,7 +37,12 @@ final class QueryEngines implements AutoCloseable {
     private final FragmentCosts costs = new FragmentCosts();
 
     /** The folder is for scratch files. {@code background} makes so many threads that give way to others. */
-    QueryEngines(Settings settings, MeterRegistry meters, Path folder, IntFunction<Executor> background) {
+    QueryEngines(
+            Settings settings,
+            CacheBudget caches,
+            MeterRegistry meters,
+            Path folder,
+            IntFunction<Executor> background) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long memoryBytes = settings.bytes("sample.memory", Math.max(machineBytes / 6, 256L << 20));
@@ -51,7 +58,7 @@ final class QueryEngines implements AutoCloseable {
                 Thread::startVirtualThread,
                 meters,
                 "sample");
-        this.derivations = new Derivations(workers, heapBytes / 6, meters);
+        this.derivations = new Derivations(workers, heapBytes / 6, caches, meters, Ticker.systemTicker());
         this.pool = new ScanPool(scanThreads, background.apply(scanThreads));
         // A table that doubles takes thrice its size for a moment, which the count does not see.
         this.executor = new ScanExecutor(
@@ -59,7 +66,9 @@ final class QueryEngines implements AutoCloseable {
                 heapBytes / 5,
                 settings.orZero()
                         .bytes("sample.reuse_memory", Runtime.getRuntime().maxMemory() / 4),
-                folder);
+                folder,
+                caches,
+                Ticker.systemTicker());
         Gauge.builder("minitable.sample.query.bytes", executor, ScanExecutor::workBytes)
                 .description("Memory of the groups and lists of running queries")
                 .register(meters);

@@ -3,6 +3,7 @@ package io.minitable.sample.query;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.CellSet;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
@@ -13,12 +14,14 @@ import io.minitable.query.exchange.OwnerService;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.scheduling.PageSource;
 import io.minitable.scheduling.QueryHost;
 import io.minitable.scheduling.Requester;
 import io.minitable.sql.fragment.BroadcastCache;
+import io.minitable.vector.scan.Lifetime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -39,6 +42,7 @@ public final class QueryService implements AutoCloseable {
     private final QueryEngines engines;
     private final QueryHost<ShardSession> host;
     private final BroadcastCache broadcasts;
+    private final HeldSides heldSides;
     private final IdleResults idleResults;
     private final Counter refreshes;
     private final Counter scans;
@@ -47,12 +51,20 @@ public final class QueryService implements AutoCloseable {
     private QueryService(Environment environment, ReadGate gate, Path folder, IntFunction<Executor> background) {
         this.environment = environment;
         this.gate = gate;
-        this.engines = new QueryEngines(environment.settings(), environment.meters(), folder, background);
+        CacheBudget caches = environment.memory().caches();
+        this.engines = new QueryEngines(environment.settings(), caches, environment.meters(), folder, background);
         this.host = new QueryHost<>(
                 environment, "sample", QueryMethods.SAMPLE_PAGING, engines.threads() + SPARE_SLOTS, engines::session);
-        this.broadcasts = new BroadcastCache(environment
-                .settings()
-                .bytes("sample.join_memory", Runtime.getRuntime().maxMemory() / 4));
+        this.broadcasts = new BroadcastCache(
+                environment
+                        .settings()
+                        .bytes("sample.join_memory", Runtime.getRuntime().maxMemory() / 4),
+                Lifetime.OF_SENT_SIDES,
+                caches);
+        this.heldSides = new HeldSides(environment.memory());
+        Gauge.builder("minitable.sample.join.bytes", broadcasts, BroadcastCache::sizeBytes)
+                .description("Memory of the sides of joins that are kept for repeated queries")
+                .register(environment.meters());
         this.idleResults = new IdleResults(environment, gate, engines);
         this.refreshes = answeredBy("refresh");
         this.scans = answeredBy("scan");
@@ -113,7 +125,10 @@ public final class QueryService implements AutoCloseable {
     private CompletableFuture<QueryPage> query(SampleQueryRequest request) {
         SampleQueryRequest complete = withSides(request);
         return host.start(
-                        request.getQueryId(), Requester.of(request), request.getTimeoutMillis(), () -> admit(complete))
+                        request.getQueryId(),
+                        Requester.of(request),
+                        request.getTimeoutMillis(),
+                        () -> admitWithSides(complete))
                 .whenComplete((page, failure) -> {
                     if (failure == null) {
                         (page.getRefreshed() ? refreshes : scans).increment();
@@ -130,10 +145,21 @@ public final class QueryService implements AutoCloseable {
         return complete.build();
     }
 
+    private CompletableFuture<PageSource<ShardSession>> admitWithSides(SampleQueryRequest request) {
+        Runnable release = heldSides.hold(request);
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(_ -> admit(request, release))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        release.run();
+                    }
+                });
+    }
+
     /** The difference from a later baseline needs the changes up to that, so the read is admitted at the later of the two. */
-    private CompletableFuture<PageSource<ShardSession>> admit(SampleQueryRequest request) {
+    private CompletableFuture<PageSource<ShardSession>> admit(SampleQueryRequest request, Runnable onClose) {
         if (request.getSubscription().hasPartition()) {
-            return CompletableFuture.completedFuture(new OwnerQuery(requireNonNull(owner), request));
+            return CompletableFuture.completedFuture(new OwnerQuery(requireNonNull(owner), request, onClose));
         }
         var read = new ReadGate.Read(
                 request.getTableId(),
@@ -151,6 +177,7 @@ public final class QueryService implements AutoCloseable {
                         request,
                         read,
                         pin,
-                        reason -> environment.loop().execute(() -> host.stop(request.getQueryId(), reason))));
+                        reason -> environment.loop().execute(() -> host.stop(request.getQueryId(), reason)),
+                        onClose));
     }
 }

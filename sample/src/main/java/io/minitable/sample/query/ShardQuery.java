@@ -51,6 +51,7 @@ final class ShardQuery implements PageSource<ShardSession> {
     private final PinnedRead pin;
     private final ColumnShard shard;
     private final Consumer<MinitableException> stopper;
+    private final Runnable onClose;
     private final long admittedNanos = System.nanoTime();
     private final Supplier<Fragment> fragment;
     private @Nullable ShardView view;
@@ -69,13 +70,15 @@ final class ShardQuery implements PageSource<ShardSession> {
             SampleQueryRequest request,
             ReadGate.Read read,
             PinnedRead pin,
-            Consumer<MinitableException> stopper) {
+            Consumer<MinitableException> stopper,
+            Runnable onClose) {
         this.engines = engines;
         this.request = request;
         this.read = read;
         this.pin = pin;
         this.shard = (ColumnShard) pin.store();
         this.stopper = stopper;
+        this.onClose = onClose;
 
         this.fragment = Suppliers.memoize(() -> Fragments.decode(request.getQuery()));
     }
@@ -251,6 +254,7 @@ final class ShardQuery implements PageSource<ShardSession> {
 
     @Override
     public void close() {
+        onClose.run();
         unpin();
         if (execution != null) {
             execution.close();

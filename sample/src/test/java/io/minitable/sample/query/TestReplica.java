@@ -86,7 +86,11 @@ final class TestReplica implements AutoCloseable {
         process = world.start("sample", Settings.defaults());
         storage = new ColumnStorage(process, folder);
         engines = new QueryEngines(
-                process.settings(), process.meters(), folder.resolve("workers"), _ -> Thread::startVirtualThread);
+                process.settings(),
+                process.memory().caches(),
+                process.meters(),
+                folder.resolve("workers"),
+                _ -> Thread::startVirtualThread);
         modelEngine = Engine.open(folder.resolve("model"), 256 << 20, 1);
         shard = storage.open(SHARD_ID, source.schema());
         IntStream.range(0, BANDS.size()).forEach(this::addBand);
@@ -161,7 +165,12 @@ final class TestReplica implements AutoCloseable {
                 .setWatermark(baseline)
                 .setQuery(before);
         try (var pages = new ShardQuery(
-                        engines, request.build(), read(keys, rate, Math.max(at, baseline)), pin(rate), _ -> {});
+                        engines,
+                        request.build(),
+                        read(keys, rate, Math.max(at, baseline)),
+                        pin(rate),
+                        _ -> {},
+                        () -> {});
                 ShardSession session = engines.session()) {
             GroupChanges changes = pages.next(session).getRows().getChanges();
             assertThat(changes.getIsWhole()).isFalse();
@@ -223,7 +232,8 @@ final class TestReplica implements AutoCloseable {
                                 .build(),
                         read,
                         pin(rate),
-                        _ -> {});
+                        _ -> {},
+                        () -> {});
                 ShardSession session = engines.session()) {
             QueryPage page;
             do {

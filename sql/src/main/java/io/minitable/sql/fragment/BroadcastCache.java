@@ -1,13 +1,12 @@
 package io.minitable.sql.fragment;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.PartialStep;
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.CacheBudget;
+import io.minitable.rpc.memory.LruCache;
 import java.time.Duration;
 import java.util.stream.IntStream;
 
@@ -16,19 +15,26 @@ public final class BroadcastCache {
     /** A query names a broadcast that the server lacks. The gateway sends it, and asks again. */
     public static final SqlState MISSING = new SqlState("53M01");
 
-    private static final Duration IDLE_LIMIT = Duration.ofHours(1);
+    /** About how long a large side and the query that needs it may take to arrive. */
+    private static final Duration GRACE = Duration.ofSeconds(10);
 
-    private final Cache<Place, RowBatch> batches;
+    private static final long ENTRY_BYTES = 500;
+
+    private final LruCache<Place, RowBatch> batches;
 
     private record Place(String name, int index) {}
 
-    public BroadcastCache(long maxBytes) {
-        this.batches = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .maximumWeight(maxBytes)
-                .expireAfterAccess(IDLE_LIMIT)
-                .<Place, RowBatch>weigher((_, batch) -> Ints.saturatedCast(batch.getSerializedSize() + 500L))
-                .build();
+    /** A batch is dropped so long after it was sent, which ends any error that faulty memory has put in it. */
+    public BroadcastCache(long maxBytes, Duration life, CacheBudget budget) {
+        this.batches = new LruCache<>(
+                new LruCache.Limits(maxBytes, life, GRACE),
+                batch -> ENTRY_BYTES + batch.getSerializedSize(),
+                budget,
+                System::nanoTime);
+    }
+
+    public long sizeBytes() {
+        return batches.sizeBytes();
     }
 
     public void add(BroadcastBatch batch) {
@@ -52,7 +58,7 @@ public final class BroadcastCache {
     }
 
     private RowBatch batchAt(Place place) {
-        RowBatch batch = batches.getIfPresent(place);
+        RowBatch batch = batches.find(place);
         if (batch == null) {
             throw MISSING.error("the server does not hold the other side of the join");
         }

@@ -1,6 +1,7 @@
 package io.minitable.vector.block;
 
 import io.minitable.core.KeyRange;
+import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class BlockDigests {
         for (int columnId : columnIds) {
             Sums sums = sumsOf(columnId);
             if (sums == null || !sums.covers(visibility)) {
-                sums = follow(columnId, visibility);
+                sums = Claimant.withoutWaiting(() -> follow(columnId, visibility));
             }
             sum += dead.leading() == 0 ? sums.kept : sums.kept - sums.deaths[dead.leading()];
             for (int death : dead.others()) {

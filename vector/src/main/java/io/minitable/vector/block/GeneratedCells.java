@@ -6,6 +6,7 @@ import io.minitable.core.Cells;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.generated.GeneratedColumns;
+import io.minitable.vector.heap.Claimant;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -52,7 +53,8 @@ record GeneratedCells(Block block, TableSchema schema, int columnId) implements 
 
     /** Strings are plain. */
     BlockColumn column() {
-        ColumnLayout layout = ColumnLayout.of(LACKING.get(new Place(block.id(), columnId), _ -> encode()));
+        ColumnLayout layout = ColumnLayout.of(
+                LACKING.get(new Place(block.id(), columnId), _ -> Claimant.withoutWaiting(this::encode)));
         return switch (Form.of(block.type(columnId))) {
             case INTEGER -> new IntegerColumn(layout);
             case REAL, DOUBLE -> new FloatColumn(layout);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.minitable.core.KeyRange;
+import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.parallel.Workers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,7 +136,8 @@ public final class RowDigests {
         for (int columnId : columnIds) {
             long[] later = laterSums.get(
                     new KeptCells(rows, columnId, visibility.keptIdentity()),
-                    _ -> order.sumsAfterPeriods(digests.hashesOf(allRowsOf(entry.block()), columnId, visibility)));
+                    _ -> Claimant.withoutWaiting(() ->
+                            order.sumsAfterPeriods(digests.hashesOf(allRowsOf(entry.block()), columnId, visibility))));
             sum += later[order.periodOf(at)] + BlockDigests.sumOf(digests.hashesOf(near, columnId, visibility));
         }
         return sum;

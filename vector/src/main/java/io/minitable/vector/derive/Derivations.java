@@ -1,9 +1,11 @@
 package io.minitable.vector.derive;
 
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.duckdb.worker.EngineWorkers;
+import io.minitable.rpc.memory.CacheBudget;
 
 /** What the queries of one server share. Any thread may use it. */
 public final class Derivations {
@@ -13,10 +15,15 @@ public final class Derivations {
     private final LongResults longResults = new LongResults();
     private final Evaluator.Counts evaluated;
 
-    /** The cache is on the heap. */
+    /** With a cache that only its own limit bounds. */
     public Derivations(EngineWorkers workers, long cacheBytes, MeterRegistry meters) {
+        this(workers, cacheBytes, CacheBudget.unlimited(), meters, Ticker.systemTicker());
+    }
+
+    /** The cache is on the heap. The clock is that of its entries' lifetimes. */
+    public Derivations(EngineWorkers workers, long cacheBytes, CacheBudget budget, MeterRegistry meters, Ticker clock) {
         this.workers = workers;
-        this.cache = new DerivedCache(cacheBytes);
+        this.cache = new DerivedCache(cacheBytes, budget, clock);
         this.evaluated = new Evaluator.Counts(counter("server", meters), counter("worker", meters));
         Gauge.builder("minitable.sample.derived.bytes", cache, DerivedCache::sizeBytes)
                 .description("Memory of the cached look-up tables and derived columns")

@@ -1,8 +1,9 @@
 package io.minitable.vector.derive;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.primitives.Ints;
+import com.google.common.base.Ticker;
+import io.minitable.rpc.memory.CacheBudget;
+import io.minitable.vector.scan.ExpiringCache;
+import io.minitable.vector.scan.Lifetime;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -14,7 +15,7 @@ final class DerivedCache {
     private static final int OVERHEAD_BYTES = 512;
     private static final int MAX_SHARES = 4;
 
-    private final Cache<Object, Entry> entries;
+    private final ExpiringCache<Object, Entry> entries;
     private final long maxBytes;
     private final long maxEntryBytes;
 
@@ -22,29 +23,26 @@ final class DerivedCache {
         long sizeBytes();
     }
 
-    DerivedCache(long maxBytes) {
+    DerivedCache(long maxBytes, CacheBudget budget, Ticker clock) {
         this.maxBytes = maxBytes;
         this.maxEntryBytes = Math.min(maxBytes / MAX_SHARES, 1 << 30);
-        this.entries = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .expireAfterAccess(IDLE_LIMIT)
-                .maximumWeight(maxBytes)
-                .<Object, Entry>weigher((_, entry) -> Ints.saturatedCast(OVERHEAD_BYTES + entry.sizeBytes()))
-                .build();
+        this.entries =
+                new ExpiringCache<>(maxBytes, IDLE_LIMIT, entry -> OVERHEAD_BYTES + entry.sizeBytes(), budget, clock);
     }
 
     /** The entry of a key, which is made once if there is none. Each class of key has one class of entry. */
     <E extends Entry> E get(Object key, Class<E> kind, Supplier<E> maker) {
-        return kind.cast(entries.get(key, _ -> maker.get()));
+        Duration life = kind == SideIndex.class ? Lifetime.OF_SENT_SIDES : Lifetime.OF_DERIVED;
+        return kind.cast(entries.get(key, life, maker::get));
     }
 
     boolean has(Object key) {
-        return entries.asMap().containsKey(key);
+        return entries.find(key) != null;
     }
 
     /** Weighs an entry again, if it is still there. */
     void resized(Object key, Entry entry) {
-        entries.asMap().replace(key, entry, entry);
+        entries.replace(key, entry, entry);
     }
 
     long maxBytes() {
@@ -57,7 +55,6 @@ final class DerivedCache {
     }
 
     long sizeBytes() {
-        entries.cleanUp();
-        return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+        return entries.sizeBytes();
     }
 }

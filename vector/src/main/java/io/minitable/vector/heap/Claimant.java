@@ -51,6 +51,14 @@ public final class Claimant {
         }
     }
 
+    /**
+     * Does work whose claims are neither refused nor kept waiting, because it holds a lock that unrelated queries need. It must take little:
+     * at most some arrays for the rows of one block.
+     */
+    public static <T> T withoutWaiting(Supplier<T> work) {
+        return ScopedValue.where(CURRENT, new Claimant((_, _, _) -> true)).call(work::get);
+    }
+
     /** Caches wrap the refusal, and the work's other threads may trip over what it has left half done. */
     private <T> T attempt(Supplier<T> work, Supplier<? extends RuntimeException> refusal) {
         try {

@@ -1,5 +1,8 @@
 package io.minitable.vector.heap;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.minitable.rpc.memory.CacheBudget;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +12,22 @@ public final class Heap {
     /** Smaller arrays are made at once, so that loops over batches pay nothing. */
     private static final int LEAST_CLAIM_BYTES = 2 << 10;
 
+    /** References are not compressed under ZGC, or in a heap of 32 GB or more. */
+    private static final long REFERENCE_BYTES =
+            Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                            .getVMOption("UseCompressedOops")
+                            .getValue())
+                    ? Integer.BYTES
+                    : Long.BYTES;
+
     private static final HeapGauge GAUGE = new HeapGauge.OfProcess();
 
     private Heap() {}
+
+    /** Names the process's caches, which from now on give way before a claim is refused. */
+    public static void reclaimFrom(CacheBudget caches) {
+        HeapRoom.OF_PROCESS.reclaimFrom(caches);
+    }
 
     /** About what the collector has found alive. */
     public static long survivingBytes() {
@@ -80,7 +96,7 @@ public final class Heap {
     }
 
     public static <T extends @Nullable Object> T[] copyOf(T[] old, int length) {
-        claim((long) Integer.BYTES * length);
+        claim(REFERENCE_BYTES * length);
         return Arrays.copyOf(old, length);
     }
 

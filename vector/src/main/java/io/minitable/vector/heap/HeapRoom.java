@@ -1,14 +1,15 @@
 package io.minitable.vector.heap;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
+import io.minitable.rpc.memory.CacheBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Grants claims while the heap has room. Only a full collection can tell garbage from what is alive, so it asks for one when the heap may
- * be too full, as the JDK does for direct buffers, and refuses only by what that leaves.
+ * be too full, as the JDK does for direct buffers. If that leaves no room, the caches give way, and only then is a claim refused.
+ *
+ * <p>Its lock guards only the counts. Nobody waits or collects with it, so a claim that fits is granted while others wait.
  */
 final class HeapRoom implements Claimant.Room {
     static final HeapRoom OF_PROCESS = new HeapRoom(new HeapGauge.OfProcess());
@@ -30,10 +31,12 @@ final class HeapRoom implements Claimant.Room {
     /** So much of the heap may fill beyond a limit before it is collected, so that one collection serves many claims. */
     private static final double SLACK = 0.08;
 
-    /** Between two collections the node runs for at least so many times as long as the first took. */
-    private static final int REST_TO_PAUSE = 3;
+    /** Caches may share objects with running queries, so an eviction can free less than it counts. The last of these empties them. */
+    private static final int MAX_EVICTIONS = 3;
 
     private final HeapGauge heap;
+    private final HeapCollector collector;
+    private volatile CacheBudget caches = CacheBudget.unlimited();
 
     /** Granted, and perhaps not on the heap yet. */
     private final AtomicLong promisedBytes = new AtomicLong();
@@ -42,19 +45,22 @@ final class HeapRoom implements Claimant.Room {
     private final Map<Claimant, Standing> standings = new ConcurrentHashMap<>();
 
     private long seenCollections;
-    private long nextCollectionNanos = System.nanoTime();
 
-    /** Guarded by the room. */
     private static final class Standing {
-        /** Claimed since the last collection of any kind. */
+        /** Claimed since the last collection of any kind. Guarded by the room. */
         long youngBytes;
 
-        /** So its other threads, which wait in line, cause no more collections. */
-        boolean isRefused;
+        /** So its other threads cause no more collections. */
+        volatile boolean isRefused;
     }
 
     HeapRoom(HeapGauge heap) {
         this.heap = heap;
+        this.collector = new HeapCollector(heap);
+    }
+
+    void reclaimFrom(CacheBudget budget) {
+        caches = budget;
     }
 
     @Override
@@ -65,26 +71,42 @@ final class HeapRoom implements Claimant.Room {
             return true;
         }
         Standing standing = standings.computeIfAbsent(claimant, _ -> new Standing());
-        synchronized (this) {
-            standing.isRefused =
-                    standing.isRefused || !fits(bytes, totalBytes > HEAVY * heap.maxBytes() ? LIMIT_FOR_HEAVY : LIMIT);
-            if (!standing.isRefused) {
-                standing.youngBytes += steps * STEP_BYTES;
-                promisedBytes.addAndGet(bytes);
+        double limit = totalBytes > HEAVY * heap.maxBytes() ? LIMIT_FOR_HEAVY : LIMIT;
+        if (standing.isRefused || !reserve(standing, bytes, steps * STEP_BYTES, (long) (limit * heap.maxBytes()))) {
+            standing.isRefused = true;
+            return false;
+        }
+        return true;
+    }
+
+    private boolean reserve(Standing standing, long bytes, long youngBytes, long limitBytes) {
+        long slackBytes = (long) (SLACK * heap.maxBytes());
+        if (bytes > limitBytes) {
+            return false;
+        } else if (tryReserve(standing, bytes, youngBytes, limitBytes + slackBytes) <= 0) {
+            return true;
+        }
+        collector.collectAfter(() -> {});
+        for (int evictions = 1; ; evictions++) {
+            long lackingBytes = tryReserve(standing, bytes, youngBytes, limitBytes);
+            if (lackingBytes <= 0) {
+                return true;
+            } else if (evictions > MAX_EVICTIONS || lackingBytes > caches.usedBytes() || standing.isRefused) {
+                return false;
             }
-            return !standing.isRefused;
+            long evictedBytes = evictions == MAX_EVICTIONS ? Long.MAX_VALUE : lackingBytes + slackBytes / 2;
+            collector.collectAfter(() -> caches.release(evictedBytes));
         }
     }
 
-    private boolean fits(long bytes, double limit) {
-        double roomBytes = limit * heap.maxBytes() - bytes;
-        if (roomBytes < 0) {
-            return false;
-        } else if (promisedBytes.get() + mostAliveBytes() <= roomBytes + SLACK * heap.maxBytes()) {
-            return true;
+    /** Gives how many bytes are lacking within a limit. Unless that is above 0, the claim is granted. */
+    private synchronized long tryReserve(Standing standing, long bytes, long youngBytes, long limitBytes) {
+        long lackingBytes = promisedBytes.get() + mostAliveBytes() + bytes - limitBytes;
+        if (lackingBytes <= 0) {
+            standing.youngBytes += youngBytes;
+            promisedBytes.addAndGet(bytes);
         }
-        collect();
-        return promisedBytes.get() + heap.usedBytes() <= roomBytes;
+        return lackingBytes;
     }
 
     /** New objects are taken for garbage unless a running claimant has made them. Others count once they have grown old. */
@@ -98,14 +120,6 @@ final class HeapRoom implements Claimant.Room {
                 .mapToLong(standing -> standing.youngBytes)
                 .sum();
         return Math.min(heap.usedBytes(), heap.oldBytes() + youngBytes);
-    }
-
-    private void collect() {
-        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(nextCollectionNanos - System.nanoTime()));
-        long startNanos = System.nanoTime();
-        heap.collect();
-        long endNanos = System.nanoTime();
-        nextCollectionNanos = endNanos + REST_TO_PAUSE * (endNanos - startNanos);
     }
 
     @Override

@@ -47,6 +47,10 @@ public final class Dataflow {
     private long inputRows;
     private long rowsTouched;
     private long pausedAtRow;
+    private boolean hasNodesOfEarlierRuns;
+
+    /** A group shows the zero of its first row, which may have gone since. So only the nodes of one run may have a key of -0. */
+    private boolean metNegativeZero;
 
     /** What a run takes from its caller. */
     public interface Host {
@@ -66,6 +70,7 @@ public final class Dataflow {
     public void begin(Host caller) {
         host = caller;
         run++;
+        hasNodesOfEarlierRuns = !nodes.isEmpty();
         grownBytes = 0;
         largestQueryBytes = 0;
         inputRows = 0;
@@ -85,9 +90,21 @@ public final class Dataflow {
         Output output = outputs.computeIfAbsent(query, this::lower);
         output.refresh();
         Page page = output.page();
+        if (metNegativeZero && hasNodesOfEarlierRuns) {
+            forgetNodes();
+            return result(query);
+        }
         largestQueryBytes = Math.max(largestQueryBytes, grownBytes - bytesBefore);
         requireRoom(0);
         return page;
+    }
+
+    private void forgetNodes() {
+        nodes.clear();
+        outputs.clear();
+        grownBytes = -sizeBytes;
+        hasNodesOfEarlierRuns = false;
+        metNegativeZero = false;
     }
 
     private Output lower(Relation query) {
@@ -98,6 +115,9 @@ public final class Dataflow {
     /** Ends the run, and lets go of its reads. */
     public void end() {
         host = null;
+        if (metNegativeZero) {
+            forgetNodes();
+        }
         if (lastRuns.values().removeIf(last -> run - last >= MAX_IDLE_RUNS)) {
             outputs.keySet().retainAll(lastRuns.keySet());
             Set<Node> needed = Sets.newIdentityHashSet();
@@ -168,6 +188,10 @@ public final class Dataflow {
         if (!host().hasRoom(Math.max(0, grownBytes) + scratchBytes)) {
             throw new Unsupported("memory");
         }
+    }
+
+    void noteNegativeZero() {
+        metNegativeZero = true;
     }
 
     void noteInput(int rows) {

@@ -128,6 +128,9 @@ final class GroupNumbers extends Node {
                                     .mapToInt(Math::toIntExact)
                                     .toArray());
             numbered = RowSets.either(numbered, rows);
+            if (table.metNegativeZero()) {
+                flow.noteNegativeZero();
+            }
             account();
         }
     }

@@ -117,6 +117,9 @@ final class Difference {
         for (Slice slice : Iterables.concat(written, move.crossing())) {
             worker.run(slice, Condition.ALWAYS);
         }
+        if (groups.metNegativeZero()) {
+            throw new Rescan(Rescan.Reason.WORN);
+        }
         hasRows |= sink.rowCount() > 0;
     }
 }

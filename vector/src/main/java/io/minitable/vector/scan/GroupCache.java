@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import com.google.common.base.Ticker;
 import io.minitable.core.KeyRange;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.block.ShardView;
 import java.util.List;
@@ -26,12 +27,12 @@ final class GroupCache {
         }
     }
 
-    GroupCache(long maxBytes, Ticker clock) {
+    GroupCache(long maxBytes, CacheBudget budget, Ticker clock) {
         this.clock = clock;
-        this.indexes = new TimeIndexes(maxBytes / 4);
-        this.wideCodes = new WideCodes(maxBytes / 8);
+        this.indexes = new TimeIndexes(maxBytes / 4, budget, clock);
+        this.wideCodes = new WideCodes(maxBytes / 8, budget, clock);
         this.maxBytes = maxBytes - maxBytes / 4 - maxBytes / 8;
-        this.results = new ShapeCache<>(this.maxBytes);
+        this.results = new ShapeCache<>(this.maxBytes, budget);
     }
 
     TimeIndexes indexes() {

@@ -251,6 +251,11 @@ final class Groups {
         shrunk.clear();
     }
 
+    /** If so, no difference can bring these groups up to date: it cannot tell which zeros a group's remaining rows have. */
+    boolean metNegativeZero() {
+        return table.metNegativeZero();
+    }
+
     boolean isWorthKeeping() {
         int allowed = (table.size() + MAX_EMPTY_GROUPS) / 2;
         if (emptied > allowed) {

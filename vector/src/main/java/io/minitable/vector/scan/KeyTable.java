@@ -122,6 +122,11 @@ public final class KeyTable {
         return new Column(types.get(key), numbers.length, values, nulls, highs, dictionary);
     }
 
+    /** If so, which zero a key shows depends on the row that came first. */
+    public boolean metNegativeZero() {
+        return table.metNegativeZero();
+    }
+
     public long sizeBytes() {
         return table.sizeBytes();
     }

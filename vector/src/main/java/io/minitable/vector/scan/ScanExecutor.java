@@ -8,6 +8,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.scheduling.Requester;
 import io.minitable.scheduling.WorkClock;
 import io.minitable.sql.fragment.Fragment;
@@ -38,15 +39,15 @@ public final class ScanExecutor {
 
     /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. The folder is for temporary files. */
     public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes, Path folder) {
-        this(pool, workBytes, reuseBytes, folder, Ticker.systemTicker());
+        this(pool, workBytes, reuseBytes, folder, CacheBudget.unlimited(), Ticker.systemTicker());
     }
 
-    /** The clock is that of the kept results' {@link Lifetime}s. */
-    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes, Path folder, Ticker clock) {
+    /** What it keeps is within the budget too. The clock is that of the kept results' {@link Lifetime}s. */
+    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes, Path folder, CacheBudget budget, Ticker clock) {
         this.room = new Scan.Room(workBytes - workBytes / 4, folder);
         this.pool = pool;
         this.memory = new MemoryBudget(workBytes);
-        this.cache = new GroupCache(reuseBytes, clock);
+        this.cache = new GroupCache(reuseBytes, budget, clock);
         this.digests = new RowDigests(reuseBytes / 32);
     }
 
@@ -329,7 +330,9 @@ public final class ScanExecutor {
                 GroupLimit.requireWanted(
                         groups.size(), groups.countedValues(scan.workersFor(0)), subscription.getMaxValues());
             }
-            if (subscription.getMaxGroups() > 0 && groups.size() <= subscription.getMaxGroups()) {
+            if (subscription.getMaxGroups() > 0
+                    && groups.size() <= subscription.getMaxGroups()
+                    && !groups.metNegativeZero()) {
                 var pages = new GroupPages(fragment, scan, header(fragment, subscription, false));
                 return new Results(fragment.results(), pages.whole(groups, subscription.getIsSigned()), !isScanned);
             }

@@ -1,7 +1,9 @@
 package io.minitable.vector.scan;
 
 import io.minitable.protocol.RowBatch;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.Shape;
+import io.minitable.vector.heap.Claimant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +11,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +36,12 @@ public final class ShapeCache<V> {
     /** A use this soon after another is taken for a further round of the same query. */
     private static final long ROUND_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private final long maxBytes;
+    /** This part goes first to the entries that were just used, whatever their worth: their queries may have more rounds, or run again to be younger. */
+    private static final double ROUND_SHARE = 0.4;
 
-    /** So much goes first to the entries that were just used, whatever their worth: their queries may have more rounds, or run again to be younger. */
-    private final long roundBytes;
+    private final long maxBytes;
+    private final CacheBudget budget;
+    private final CacheBudget.Share share;
 
     private final Map<Key, List<Entry>> entries = new HashMap<>();
 
@@ -91,6 +96,7 @@ public final class ShapeCache<V> {
                 buildNanos = Math.max(buildNanos, spentNanos);
                 resize(valueBytes, usedNanos);
             }
+            budget.enforce();
         }
 
         void noteUse() {
@@ -119,6 +125,7 @@ public final class ShapeCache<V> {
                 upkeepNanos += spentNanos;
                 resize(sizeBytes - ENTRY_BYTES + moreBytes, System.nanoTime());
             }
+            budget.enforce();
         }
 
         private boolean isIdle(long now) {
@@ -138,8 +145,9 @@ public final class ShapeCache<V> {
             }
             // A side's shares grow as its other holders go, so one pass may not be enough.
             while (sizeBytes() > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
-                trim(now);
+                trim(now, sizeBytes() > maxBytes ? maxBytes - maxBytes / 10 : maxBytes);
             }
+            share.resize(sizeBytes());
         }
 
         private void hold(List<RowBatch> batches) {
@@ -171,9 +179,10 @@ public final class ShapeCache<V> {
         }
     }
 
-    public ShapeCache(long maxBytes) {
+    public ShapeCache(long maxBytes, CacheBudget budget) {
         this.maxBytes = maxBytes;
-        this.roundBytes = maxBytes / 5 * 2;
+        this.budget = budget;
+        this.share = budget.add(bytes -> trim(System.nanoTime(), bytes));
     }
 
     /**
@@ -194,9 +203,10 @@ public final class ShapeCache<V> {
         synchronized (this) {
             List<Entry> windows = entries.computeIfAbsent(key, _ -> new ArrayList<>());
             if (entry == null || entry.dropped) {
-                entry = nearest(
-                        shape,
-                        windows.stream().filter(each -> !seen.contains(each)).toList());
+                List<Entry> newest =
+                        windows.stream().filter(each -> !seen.contains(each)).toList();
+                entry = Claimant.withoutWaiting(() -> Optional.ofNullable(nearest(shape, newest)))
+                        .orElse(null);
             }
             entry = entry == null ? new Entry(key, shape, maker.get()) : entry;
             entry.shape = shape;
@@ -224,17 +234,17 @@ public final class ShapeCache<V> {
         return shape.nearest(windows, entry -> entry.shape);
     }
 
-    /** Leaves a tenth of the room free.  */
-    private void trim(long now) {
+    /** Keeps the entries that are worth most, up to so many bytes. */
+    private synchronized void trim(long now, long keptBytes) {
         trimmedNanos = now;
         List<Entry> latestFirst = entries.values().stream()
                 .flatMap(List::stream)
                 .filter(entry -> entry.uses > 0)
                 .sorted(Comparator.comparingLong(entry -> now - entry.usedNanos))
                 .toList();
-        long room = sizeBytes() > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
+        long room = keptBytes;
         List<Entry> rest = new ArrayList<>();
-        long roomOfOthers = room - roundBytes;
+        long roomOfOthers = room - (long) (ROUND_SHARE * (double) keptBytes);
         for (Entry entry : latestFirst) {
             if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > roomOfOthers) {
                 room -= entry.weight();
@@ -256,6 +266,7 @@ public final class ShapeCache<V> {
         entry.dropped = true;
         usedBytes -= entry.sizeBytes;
         entry.hold(List.of());
+        share.resize(sizeBytes());
         evictions++;
         entries.computeIfPresent(
                 entry.key, (_, windows) -> windows.remove(entry) && windows.isEmpty() ? null : windows);

@@ -1,7 +1,7 @@
 package io.minitable.vector.scan;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
@@ -23,7 +23,7 @@ final class TimeIndexes {
     private static final int MIN_BLOCKS = 8;
 
     private final long maxBytes;
-    private final Cache<Place, Finder> indexes;
+    private final ExpiringCache<Place, Finder> indexes;
 
     private record Place(long blockId, Variable column, long period) {}
 
@@ -35,14 +35,9 @@ final class TimeIndexes {
         int sizeBytes();
     }
 
-    TimeIndexes(long maxBytes) {
+    TimeIndexes(long maxBytes, CacheBudget budget, Ticker clock) {
         this.maxBytes = maxBytes;
-        this.indexes = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .expireAfterAccess(ShapeCache.IDLE_LIMIT)
-                .maximumWeight(maxBytes)
-                .<Place, Finder>weigher((_, index) -> index.sizeBytes())
-                .build();
+        this.indexes = new ExpiringCache<>(maxBytes, Lifetime.OF_DERIVED, Finder::sizeBytes, budget, clock);
     }
 
     /** Whether a block has times on both sides of an end of a set, and is worth an index. */
@@ -102,10 +97,10 @@ final class TimeIndexes {
 
     /** Null if there is no room. Making an index costs many scans of its block, so none is made only to push out another. */
     private @Nullable Finder indexOf(Place place, IntegerColumn times) {
-        Finder known = indexes.getIfPresent(place);
+        Finder known = indexes.find(place);
         return known != null || sizeBytes() > maxBytes - maxBytes / 16
                 ? known
-                : indexes.get(place, _ -> finderOf(times, place.period));
+                : indexes.get(place, Lifetime.OF_DERIVED, () -> finderOf(times, place.period));
     }
 
     private static Finder finderOf(IntegerColumn times, long period) {
@@ -114,6 +109,6 @@ final class TimeIndexes {
     }
 
     long sizeBytes() {
-        return indexes.policy().eviction().orElseThrow().weightedSize().orElse(0);
+        return indexes.sizeBytes();
     }
 }

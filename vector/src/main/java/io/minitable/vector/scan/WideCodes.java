@@ -2,8 +2,8 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.types.SqlType;
 import io.minitable.vector.block.BytesColumn;
@@ -15,19 +15,16 @@ import io.minitable.vector.pair.PairList;
 /** Keeps the {@linkplain ValueCounts wide codes} of dictionaries' entries, for all queries. Any thread may use it. */
 final class WideCodes {
     private static final int FETCHED = 128;
-    private final Cache<Dictionary, long[]> known;
+
+    /** By the id of the dictionary. */
+    private final ExpiringCache<Long, long[]> known;
 
     private final long maxBytes;
 
-    WideCodes(long maxBytes) {
+    WideCodes(long maxBytes, CacheBudget budget, Ticker clock) {
         this.maxBytes = maxBytes;
-        this.known = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .weakKeys()
-                .expireAfterAccess(ShapeCache.IDLE_LIMIT)
-                .maximumWeight(maxBytes / Long.BYTES)
-                .<Dictionary, long[]>weigher((_, halves) -> halves.length)
-                .build();
+        this.known = new ExpiringCache<>(
+                maxBytes, Lifetime.OF_DERIVED, halves -> (long) Long.BYTES * halves.length, budget, clock);
     }
 
     /** The code of each string of a batch, as its two halves. */
@@ -93,18 +90,19 @@ final class WideCodes {
     private long[] tableOf(Dictionary dictionary) {
         int size = dictionary.size();
         int length = 2 * (size + size / 8);
-        return (long) Long.BYTES * length > maxBytes / 2
-                ? new long[0]
-                : known.asMap()
-                        .compute(
-                                dictionary,
-                                (_, old) -> old == null
-                                        ? Heap.longs(length)
-                                        : old.length < 2 * size ? Heap.copyOf(old, length) : old);
+        if ((long) Long.BYTES * length > maxBytes / 2) {
+            return new long[0];
+        }
+        long[] table = known.get(dictionary.id(), Lifetime.OF_DERIVED, () -> Heap.longs(length));
+        if (table.length >= 2 * size) {
+            return table;
+        }
+        long[] grown = Heap.copyOf(table, length);
+        known.replace(dictionary.id(), table, grown);
+        return grown;
     }
 
     long sizeBytes() {
-        return Long.BYTES
-                * known.policy().eviction().orElseThrow().weightedSize().orElse(0);
+        return known.sizeBytes();
     }
 }

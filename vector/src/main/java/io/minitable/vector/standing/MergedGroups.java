@@ -3,7 +3,6 @@ package io.minitable.vector.standing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.GroupChanges;
@@ -16,7 +15,6 @@ import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
-import io.minitable.vector.page.Encoding;
 import io.minitable.vector.page.History;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
@@ -57,10 +55,6 @@ public final class MergedGroups {
     private long[] changedAt = {};
     private int rowCount;
     private long version;
-    private boolean hasNegativeZero;
-
-    /** Whether -0 came after the first answers, so that a row may show the key 0 though no value has it any more. */
-    private boolean mayHaveOtherZero;
 
     /**
      * The fragment's states of counted values, if it has any, are those of the summaries.
@@ -150,11 +144,6 @@ public final class MergedGroups {
         }
         room.accept((long) groupCount * Long.BYTES * (3L * keys.size() + 4));
         List<Page> pages = SpareCores.forRows(groupCount).map(sent, this::identities);
-        hasNegativeZero |= pages.stream()
-                .flatMap(page -> page.columns().stream())
-                .anyMatch(key ->
-                        Encoding.of(key.type()) == Encoding.FLOAT && Longs.contains(key.values(), Long.MIN_VALUE));
-        mayHaveOtherZero |= hasNegativeZero && rowCount > 0;
         int[] rows = rowsByKey.numbersOf(pages);
         if (groupCount > 0 && rowsByKey.size() > rowCount) {
             addRows(pages, rows, room);
@@ -229,11 +218,11 @@ public final class MergedGroups {
     /**
      * Merges the rows that have changed, once every shard's answer has been applied. The checkpoint may throw.
      *
-     * @return false if a signed sum of floats has lost too many digits, by cancelling, or a key may be out of date. The groups are then of no more use
+     * @return false if a signed sum of floats has lost too many digits, by cancelling. The groups are then of no more use
      */
     public boolean settle(Runnable checkpoint) {
         int[] all = Bitmaps.rows(changedRows.toLongArray());
-        if (mayHaveOtherZero || !sources.settle(all, checkpoint)) {
+        if (!sources.settle(all, checkpoint)) {
             return false;
         }
         if (all.length > 0) {
@@ -264,12 +253,11 @@ public final class MergedGroups {
                 new History(lineage, version, keys.size(), hasUniqueKeys, changedAt));
     }
 
-    /** Whether it is not mostly what has been removed. Which zero a row shows as its key depends on rows that may go. */
+    /** Whether it is not mostly what has been removed. */
     public boolean isWorthKeeping() {
         long used = live.cardinality();
         int shardCount = sources instanceof TotalsByShard byShard ? byShard.shardCount() : 1;
-        return !hasNegativeZero
-                && rowCount <= 2 * used + MAX_UNUSED
+        return rowCount <= 2 * used + MAX_UNUSED
                 && totals.stream().allMatch(total -> total.dictionarySize() <= 2 * used * shardCount + MAX_UNUSED);
     }
 

@@ -12,6 +12,7 @@ import io.minitable.types.SqlType;
 import io.minitable.types.time.Regions;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Slice;
+import io.minitable.vector.scan.Lifetime;
 import io.minitable.vector.scan.Unsupported;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -250,6 +251,20 @@ class DerivedColumnsTest {
         alone.replaceAll((_, value) -> value.equals("null") ? "''" : value);
         queries.forEach(query -> assertThat(query.join()).isEqualTo(alone));
         assertThat(twins.evaluated()).isEqualTo(2 * once);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"md5(url)", "md5(host)"})
+    void valuesInUseAreComputedAnewOnceInALifetime(String sql) {
+        put(0, 1000);
+        twins.assertAgree("first", expression(sql), _ -> true);
+        long once = twins.evaluated();
+        for (int minute = 0; minute < Lifetime.OF_DERIVED.toMinutes(); minute++) {
+            twins.now = twins.now.plusMinutes(1);
+            twins.assertAgree("again", expression(sql), _ -> true);
+        }
+        // The values may end shortly before their expression, which takes them with it.
+        assertThat(twins.evaluated()).isIn(2 * once, 3 * once);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.minitable.vector.derive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.ColumnType;
@@ -10,6 +11,7 @@ import io.minitable.duckdb.EngineSession;
 import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.duckdb.worker.WorkerOptions;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
@@ -36,6 +38,7 @@ final class Twins implements AutoCloseable {
     private MeterRegistry meters;
 
     final EngineSession plain;
+    Duration now = Duration.ZERO;
     TestShard shard;
     Derivations derivations;
 
@@ -55,7 +58,12 @@ final class Twins implements AutoCloseable {
     void reset(long cacheBytes) {
         shard = Pages.shard();
         meters = new SimpleMeterRegistry();
-        derivations = new Derivations(workers, cacheBytes, meters);
+        derivations = new Derivations(workers, cacheBytes, CacheBudget.unlimited(), meters, new Ticker() {
+            @Override
+            public long read() {
+                return now.toNanos();
+            }
+        });
         plain.execute("DELETE FROM pages");
     }
 

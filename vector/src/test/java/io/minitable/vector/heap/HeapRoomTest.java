@@ -1,7 +1,16 @@
 package io.minitable.vector.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.rpc.memory.CacheBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Claims against a model of a heap of 1,000 MB. */
@@ -12,6 +21,7 @@ class HeapRoomTest {
     private long oldGarbageBytes;
     private long youngGarbageBytes;
     private long collections;
+    private Runnable duringCollection = () -> {};
 
     private final HeapRoom room = new HeapRoom(new HeapGauge() {
         @Override
@@ -36,6 +46,7 @@ class HeapRoomTest {
 
         @Override
         public void collect() {
+            duringCollection.run();
             collections++;
             oldGarbageBytes = 0;
             youngGarbageBytes = 0;
@@ -66,6 +77,67 @@ class HeapRoomTest {
         assertThat(aliveBytes).isBetween(650 * MB, 750 * MB);
 
         assertThat(gets(20, MB)).isTrue();
+    }
+
+    /** Evicted bytes are garbage in the old generation. */
+    private CacheBudget cachesOf(long bytes) {
+        var budget = CacheBudget.unlimited();
+        var share = new AtomicReference<CacheBudget.Share>();
+        share.set(budget.add(keptBytes -> {
+            aliveBytes -= budget.usedBytes() - keptBytes;
+            oldGarbageBytes += budget.usedBytes() - keptBytes;
+            share.get().resize(keptBytes);
+        }));
+        share.get().resize(bytes);
+        aliveBytes += bytes;
+        room.reclaimFrom(budget);
+        return budget;
+    }
+
+    @Test
+    void cachesGiveWayBeforeAClaimIsRefusedButNotInVain() {
+        aliveBytes = 300 * MB;
+        CacheBudget caches = cachesOf(400 * MB);
+
+        assertThat(gets(1, 400 * MB)).isFalse();
+        assertThat(caches.usedBytes()).isEqualTo(400 * MB);
+
+        assertThat(gets(1, 100 * MB)).isTrue();
+        assertThat(caches.usedBytes()).isBetween(200 * MB, 250 * MB);
+    }
+
+    @Test
+    void aCollectionHoldsUpNoClaimThatFitsAndServesAllThatWait() {
+        oldGarbageBytes = 750 * MB;
+        var mayEnd = new CompletableFuture<Boolean>();
+        duringCollection = mayEnd::join;
+        var granted = new AtomicInteger();
+        List<Thread> waiting = Stream.generate(() -> Thread.ofPlatform().start(() -> {
+                    Claimant.runIn(
+                            room,
+                            () -> {
+                                Heap.claim(40 * MB);
+                                return granted.incrementAndGet();
+                            },
+                            IllegalStateException::new);
+                }))
+                .limit(8)
+                .toList();
+        try {
+            await().until(() -> waiting.stream().allMatch(HeapRoomTest::waitsForACollection));
+            assertThat(gets(1, 10 * MB)).isTrue();
+        } finally {
+            mayEnd.complete(true);
+        }
+        waiting.forEach(Uninterruptibles::joinUninterruptibly);
+        assertThat(granted).hasValue(8);
+        assertThat(collections).isOne();
+    }
+
+    private static boolean waitsForACollection(Thread thread) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals(CompletableFuture.class.getName())
+                        && frame.getMethodName().equals("join"));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class GroupCacheTest {
     private static final int MEGABYTE = 1 << 20;
 
-    private final GroupCache cache = new GroupCache(16 * MEGABYTE, Ticker.systemTicker());
+    private final CacheBudget budget = CacheBudget.unlimited();
+    private final GroupCache cache = new GroupCache(16 * MEGABYTE, budget, Ticker.systemTicker());
     private final ShardView view =
             new RandomTable(new Random(1), 0).insert(1).shard.view();
 
@@ -35,6 +37,18 @@ class GroupCacheTest {
         assertThat(cache.sizeBytes()).isBetween((long) MEGABYTE, 2L * MEGABYTE);
         IntStream.range(50, 100).forEach(shape -> join(shape, sideOf(shape)));
         assertThat(cache.sizeBytes()).isBetween(5L * MEGABYTE, 16L * MEGABYTE);
+    }
+
+    @Test
+    void largeEntriesGiveWayToOtherWorkBeforeSmallOnes() {
+        ShapeCache<Kept<?>>.Entry small = claim(0);
+        small.weigh(0, 100);
+        IntStream.range(1, 9).forEach(shape -> claim(shape).weigh(MEGABYTE, 1000));
+
+        budget.release(5L * MEGABYTE);
+
+        assertThat(cache.sizeBytes()).isBetween(2L * MEGABYTE, 4L * MEGABYTE).isEqualTo(budget.usedBytes());
+        assertThat(claim(0)).isSameAs(small);
     }
 
     private static Broadcast sideOf(int number) {

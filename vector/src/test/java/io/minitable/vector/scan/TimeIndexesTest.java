@@ -2,9 +2,11 @@ package io.minitable.vector.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
+import io.minitable.rpc.memory.CacheBudget;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
@@ -44,7 +46,7 @@ class TimeIndexesTest {
                 .getFirst()
                 .block();
         IntegerColumn times = (IntegerColumn) block.column(1);
-        var indexes = new TimeIndexes(1 << 20);
+        var indexes = new TimeIndexes(1 << 20, CacheBudget.unlimited(), Ticker.systemTicker());
 
         for (int trial = 0; trial < 200; trial++) {
             long from = trial % 2 == 0 ? times.get(random.nextInt(ROWS)) : random.nextLong(-1000, 1_000_000);
