@@ -179,6 +179,7 @@ class DefinitionsInBlocksTest {
             2BP01 / CREATE VIEW v@ AS SELECT * FROM t@; CREATE VIEW w@ AS SELECT * FROM v@; DROP VIEW v@
             42P16 / CREATE VIEW v@ AS SELECT 1 a, 2 b; CREATE OR REPLACE VIEW v@ AS SELECT 1 a
             42P01 / ALTER TABLE t@ RENAME TO u@; SELECT * FROM t@
+            0A000 / ALTER TABLE t@ ADD COLUMN z int; TRUNCATE t@; INSERT INTO t@ VALUES (2, 2, 2)
             """)
     void aRefusedBlockLeavesNothing(String error, String block) throws SQLException {
         loader.refuses(error, named("BEGIN; " + block));

@@ -120,24 +120,30 @@ final class CatalogSpread {
 
     /** As {@link #hasSpread}, for those who do not go by the answer to the change, such as a lone gateway's other sessions. */
     boolean isOnEveryGateway(long version) {
-        return hasSpread(version)
-                && present(NodeRole.GATEWAY, id -> nodes.isUp(id) && nodes.catalogVersion(id) < version)
-                        .isEmpty();
+        return present(NodeRole.GATEWAY, _ -> true).size() == 1
+                ? haveLeasesEnded(version, present(NodeRole.GATEWAY, id -> nodes.catalogVersion(id) < version))
+                : hasSpread(version);
+    }
+
+    /** Whether those gateways, which lack the version, can begin no statement without it. */
+    private boolean haveLeasesEnded(long version, List<NodeRef> behind) {
+        if (behind.isEmpty()) {
+            return true;
+        }
+        if (!misledGateways(behind, id -> nodes.savedVersion(id) < version).isEmpty()) {
+            unrenewableSinceNanos.remove(version);
+            return false;
+        }
+        long sinceNanos = unrenewableSinceNanos.computeIfAbsent(version, _ -> term.nowNanos());
+        return term.nowNanos() - sinceNanos >= LEASE_NANOS + (isForceUnspread() ? MANDATE_NANOS : 0);
     }
 
     private boolean hasSpread(long version, List<NodeRef> behind) {
         if (version <= spreadVersion) {
             return true;
         }
-        if (!behind.isEmpty()) {
-            if (!misledGateways(behind, id -> nodes.savedVersion(id) < version).isEmpty()) {
-                unrenewableSinceNanos.remove(version);
-                return false;
-            }
-            long sinceNanos = unrenewableSinceNanos.computeIfAbsent(version, _ -> term.nowNanos());
-            if (term.nowNanos() - sinceNanos < LEASE_NANOS + (isForceUnspread() ? MANDATE_NANOS : 0)) {
-                return false;
-            }
+        if (!haveLeasesEnded(version, behind)) {
+            return false;
         }
         spreadVersion = version;
         // The next leader may never hear from those that have confirmed it.

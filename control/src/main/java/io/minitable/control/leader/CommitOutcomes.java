@@ -40,9 +40,6 @@ final class CommitOutcomes {
 
     private static final Duration SPREAD_POLL = Duration.ofMillis(5);
 
-    /** Longer than a gateway's lease. One that is cut off together with tablet servers must not stop watermarks for good. */
-    private static final Duration SPREAD_PATIENCE = Duration.ofSeconds(5);
-
     private record Part(CommitId commit, CommitKeys keys) {}
 
     private final Term term;
@@ -90,17 +87,16 @@ final class CommitOutcomes {
     private CompletableFuture<Void> spreadOf(DecidedCommit decided) {
         return decided.getShownFromVersion() == 0
                 ? Futures.done()
-                : spreads.computeIfAbsent(
-                        decided.getId(), _ -> awaitSpread(decided.getShownFromVersion(), term.nowNanos()));
+                : spreads.computeIfAbsent(decided.getId(), _ -> awaitSpread(decided.getShownFromVersion()));
     }
 
-    private CompletableFuture<Void> awaitSpread(long version, long sinceNanos) {
+    private CompletableFuture<Void> awaitSpread(long version) {
         if (isClosed) {
             return CompletableFuture.failedFuture(term.tryAgain());
         }
-        return spread.isOnEveryGateway(version) || term.nowNanos() - sinceNanos > SPREAD_PATIENCE.toNanos()
+        return spread.isOnEveryGateway(version)
                 ? Futures.done()
-                : term.environment().loop().after(SPREAD_POLL).thenCompose(_ -> awaitSpread(version, sinceNanos));
+                : term.environment().loop().after(SPREAD_POLL).thenCompose(_ -> awaitSpread(version));
     }
 
     /** Controllers that have gone back in time may yet be reminded of a commit that other parts have applied. */

@@ -13,6 +13,7 @@ import io.minitable.protocol.FenceIds;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.rpc.Futures;
@@ -33,10 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Stops a table's writes before a command that erases them is proposed. Such a command can lie in the log undecided for as long as the
  * controllers have no majority, while writes need no controllers. Without a fence, its commit would erase all that was written meanwhile.
  *
- * <p>A table that is renamed is fenced too. The entry that lifts the fence logs the rename, so nothing commits under the old name afterwards.
+ * <p>A command gets a timestamp above its fences'. The fences of a block stop reads too, so nobody reads an old table beside the block's rows.
  *
- * <p>A command gets a timestamp above its fences'. Those of the tables that a block erases stop reads too, so nobody reads an old table beside
- * the block's rows.
+ * <p>So does the fence of a rename, which stands until every gateway knows of that. The entry that lifts it logs the rename, so nothing commits
+ * under the old name afterwards.
  *
  * <p>Fences are not in the controllers' log, since a command is proposed only by the leadership that raised its fence. A later leader
  * has either applied that command or never will, so it needs none of the earlier fences, and says so when their tablets ask.
@@ -51,10 +52,12 @@ final class Fences {
     private final Term term;
     private final TabletTracker tablets;
     private final TabletCommands commands;
+    private final CatalogSpread spread;
     private final Map<Purpose, Fence> standing = new LinkedHashMap<>();
     private final ByRequest<Long> arrivalNanos = new ByRequest<>();
 
-    Fences(Term term, TabletTracker tablets, TabletCommands commands) {
+    Fences(Term term, TabletTracker tablets, TabletCommands commands, CatalogSpread spread) {
+        this.spread = spread;
         this.term = term;
         this.tablets = tablets;
         this.commands = commands;
@@ -91,7 +94,7 @@ final class Fences {
     /**
      * Proposes the change if it can erase no later write. Otherwise it goes on fencing, and the caller repeats its request.
      *
-     * @param propose is given a time after which the tables have not been written, nor those read that a block erases
+     * @param propose is given a time after which the tables have not been written, nor read if their fences stop that
      */
     CompletableFuture<Operation> behindFences(
             long requestId, CatalogChange change, LongFunction<CompletableFuture<Operation>> propose) {
@@ -129,19 +132,19 @@ final class Fences {
         Catalog catalog = term.state().catalog();
         if (!change.hasBlock()) {
             return catalog.table(fencedName(change)).stream()
-                    .map(table -> new Purpose(table.id(), false, Optional.empty()));
+                    .map(table -> new Purpose(table.id(), change.hasRename(), Optional.empty()));
         }
         BlockChange block = change.getBlock();
         Optional<CommitId> spared = Optional.of(block.getCommit())
                 .filter(_ -> block.hasCommit() && Gate.NAME_INTERVALS.isOpenAt(catalog.clusterVersion()));
-        Stream<Purpose> ofRenamed = block.getStepsList().stream()
+        Stream<Long> renamed = block.getStepsList().stream()
                 // A fence that does not spare the block would drop its own rows in that table.
                 .filter(_ -> spared.isPresent() || !block.hasCommit())
                 .flatMap(step -> catalog.table(BlockChanges.renamedName(step)).stream())
-                .filter(table -> !block.getErasedIdsList().contains(table.id()))
-                .map(table -> new Purpose(table.id(), false, spared));
-        return Stream.concat(block.getErasedIdsList().stream().map(id -> new Purpose(id, true, spared)), ofRenamed)
-                .distinct();
+                .map(Catalog.Table::id);
+        return Stream.concat(block.getErasedIdsList().stream(), renamed)
+                .distinct()
+                .map(id -> new Purpose(id, true, spared));
     }
 
     /** A table that has not started, or is still being restored, may have gone into service in a history that is forgotten. */
@@ -185,6 +188,13 @@ final class Fences {
     /** Call it behind a read barrier, by which a former leader's commands are decided. */
     FenceIds unneeded(FenceIds asked) {
         review();
+        long lastRename = term.state().catalog().state().getTablesList().stream()
+                .mapToLong(TableDescriptor::getRenamedVersion)
+                .max()
+                .orElse(0);
+        if (!spread.isOnEveryGateway(lastRename)) {
+            return FenceIds.getDefaultInstance();
+        }
         return FenceIds.newBuilder()
                 .addAllIds(asked.getIdsList().stream()
                         .filter(id -> standing.values().stream().noneMatch(fence -> fence.id == id))

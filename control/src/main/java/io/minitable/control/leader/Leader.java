@@ -139,7 +139,7 @@ public final class Leader {
         merges = new TabletMerges(term, nodes, tablets, commands, changes);
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
-        fences = new Fences(term, tablets, commands);
+        fences = new Fences(term, tablets, commands, spread);
         outcomes = new CommitOutcomes(term, nodes, tablets, commands, spread);
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread, fences);
         placementOperations = new PlacementOperations(term, risks, nodes, tablets, changes, merges);

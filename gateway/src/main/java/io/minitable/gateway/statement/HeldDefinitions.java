@@ -221,8 +221,12 @@ public final class HeldDefinitions {
 
     /** Fails once the block has altered the table. Its rows get their new shape only at the commit, so until then they are out of reach. */
     public void requireUnaltered(long tableId, String name) {
-        for (Step step : steps) {
-            if (step.tableId() == tableId && step.change().hasAlterTable()) {
+        long id = tableId;
+        for (Step step : steps.reversed()) {
+            if (step.made().isPresent() && step.made().get().getId() == id) {
+                // A truncation makes its successor from the table as it is stored.
+                id = step.tableId();
+            } else if (step.tableId() == id && step.change().hasAlterTable()) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(
                         "a transaction block cannot read or write \"" + name + "\" after it has altered that table",
                         "Commit first. In Alembic, put the statement into op.get_context().autocommit_block().");

@@ -41,10 +41,16 @@ public final class KeyRead {
                         .map(outputs -> new KeyRead(table, match, outputs)));
     }
 
-    /** Starts to read the row, unless no row can have the key. That fails with 54000 if the row is not small. */
+    /** Starts to read the row, unless no row can have the key. That fails with 54000 if the row is not small, and with 42P01 if its name ends first. */
     public Optional<CompletableFuture<Optional<Row>>> start(StatementContext context, List<@Nullable Object> values) {
         context.session().require(Privilege.ANALYST, "any statement");
-        return match.key(values).map(key -> context.source(table).get(key, ReplySizes.SMALL_BYTES));
+        return match.key(values)
+                .map(key -> context.source(table)
+                        .get(key, ReplySizes.SMALL_BYTES)
+                        .thenApply(row -> {
+                            context.requireUnended(table);
+                            return row;
+                        }));
     }
 
     /** The query's result, or null if it has to be run in the ordinary way. Fails with 42703 if the table has lost a column since it was bound. */

@@ -275,7 +275,7 @@ public final class StatementContext {
     public io.minitable.client.Table source(Table.Stored table) {
         Catalog.Table now = definitionOf(table.id(), table.name()).requireNoHistory();
         if (!UsedNames.hasName(now, table.name()) && !held().definitions().hasRenamed(table.id())) {
-            throw SqlState.UNDEFINED_TABLE.error("relation \"" + table.name() + "\" was renamed");
+            throw UsedNames.ended(table.name());
         }
         // A kept plan comes here on a thread that must not wait, and so only with the columns whose starts it has
         // waited for.
@@ -344,9 +344,16 @@ public final class StatementContext {
                 .checkedBy(this::requireUnendedNames);
     }
 
+    /** For a read that has gone past {@link #query}. It does not block. */
+    void requireUnended(Table.Stored table) {
+        if (UsedNames.hasEnded(table, catalog, services.cluster().catalog())) {
+            throw UsedNames.ended(table.name());
+        }
+    }
+
     /** Whatever was written after a name had ended is shown only once this gateway's catalog has that end. */
     private void requireUnendedNames() {
-        namespace.requireUnendedIn(services.controllers().currentCatalog(cancellation));
+        namespace.requireUnended(catalog, services.controllers().currentCatalog(cancellation));
     }
 
     /**

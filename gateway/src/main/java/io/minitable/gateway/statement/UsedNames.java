@@ -1,12 +1,12 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.TemporaryName;
-import io.minitable.rpc.cluster.Views;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.syntax.Name;
@@ -59,25 +59,34 @@ final class UsedNames implements Namespace {
     }
 
     /**
-     * Fails with 55000, after which the statement is bound anew, if one of the names has ended in this catalog. A table that is gone is
-     * left to its tablets and its watermark, which end with it. Any thread may call.
+     * Fails with 55000, after which the statement is bound anew, if one of the names has ended by now. Any thread may call.
      */
-    void requireUnendedIn(Catalog catalog) {
+    void requireUnended(Catalog bound, Catalog now) {
         for (Table.Stored table : tables) {
-            catalog.table(table.id())
-                    .filter(now -> !hasName(now, table.name()) || hasRenamedColumn(table.schema(), now.schema()))
-                    .ifPresent(_ -> refuse(table.name()));
-        }
-        for (ViewDescriptor view : views) {
-            if (!catalog.views().has(Views.identityOf(view))) {
-                refuse(view.getName());
+            if (hasEnded(table, bound, now)
+                    || now.table(table.id())
+                            .filter(later -> hasRenamedColumn(table.schema(), later.schema()))
+                            .isPresent()) {
+                refuse(table.name());
             }
         }
+        views.stream().filter(now::hasEnded).forEach(view -> refuse(view.getName()));
+    }
+
+    /** @param bound the catalog that the statement was bound in, or a slightly later one */
+    static boolean hasEnded(Table.Stored table, Catalog bound, Catalog now) {
+        return bound.table(table.id())
+                .filter(then -> !hasName(then, table.name()) || now.hasEnded(then))
+                .isPresent();
     }
 
     /** No other session can rename a temporary table, which statements know by a shorter name. */
     static boolean hasName(Catalog.Table table, String name) {
         return table.name().equals(name) || TemporaryName.is(table.name());
+    }
+
+    static MinitableException ended(String name) {
+        return SqlState.UNDEFINED_TABLE.error("relation \"" + name + "\" was dropped, truncated or renamed");
     }
 
     private static boolean hasRenamedColumn(TableSchema before, TableSchema now) {

@@ -102,7 +102,10 @@ final class Connection {
     }
 
     void write(Catalog.Table table, Key key, Mutation.Kind kind, long ifTimestamp) {
-        Recorded single = prepare(writer, table, key, kind, ifTimestamp);
+        write(prepare(writer, table, key, kind, ifTimestamp));
+    }
+
+    void write(Recorded single) {
         track(
                 single.write().table().write(single.write().write()).thenApply(WriteResult::commitTimestamp),
                 (timestamp, failure) -> settle(single.attempt(), timestamp, failure));

@@ -121,7 +121,23 @@ public final class Simulation {
 
     /** Runs a seed, telling {@code trace} of each step. Throws an {@link AssertionError} if the system breaks a promise. */
     public static Summary run(long seed, Consumer<String> trace) {
-        return run(seed, hasCommits(seed), trace);
+        return hasMigrations(seed) ? runWithMigrations(seed, trace) : run(seed, hasCommits(seed), trace);
+    }
+
+    /** About one seed in nineteen. None of them has disasters. */
+    static boolean hasMigrations(long seed) {
+        return Math.floorMod(seed, 16) == 2 && hasCommits(seed);
+    }
+
+    static Summary runWithMigrations(long seed, Consumer<String> trace) {
+        Simulation simulation = new Simulation(seed, true, trace);
+        var migrations = new Migrations(simulation.cluster, simulation.workload);
+        simulation.startLoad();
+        simulation.steps(STEPS);
+        simulation.settle();
+        migrations.finish();
+        simulation.finish();
+        return simulation.summary();
     }
 
     /** Without commits, a seed does something else than with them. */

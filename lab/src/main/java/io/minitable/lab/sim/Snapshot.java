@@ -76,8 +76,9 @@ final class Snapshot {
         PinStep.Builder hold = PinStep.newBuilder().setHold(Empty.getDefaultInstance());
         return stepAll(tables, hold)
                 .thenCompose(held -> {
-                    timestamp =
-                            held.stream().mapToLong(PinResponse::getAt).max().orElseThrow();
+                    timestamp = held.stream()
+                            .mapToLong(PinResponse::getAt)
+                            .reduce(tables.getFirst().latestStart(), Math::max);
                     return stepAll(tables, PinStep.newBuilder().setFixAt(timestamp));
                 })
                 .thenCompose(fixed -> Futures.all(fixed.stream()

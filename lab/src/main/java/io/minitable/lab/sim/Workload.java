@@ -77,6 +77,10 @@ public final class Workload {
         return history;
     }
 
+    List<SimulatedNode> gateways() {
+        return clients.stream().map(Client::gateway).toList();
+    }
+
     Analyst analystAt(SimulatedNode gateway) {
         return clients.stream()
                 .filter(client -> client.gateway().equals(gateway))
@@ -174,7 +178,9 @@ public final class Workload {
     }
 
     private static List<Catalog.Table> writableTables(Catalog catalog) {
-        return catalog.tables().stream().filter(table -> !table.isHistory()).toList();
+        return catalog.tables().stream()
+                .filter(table -> !table.isHistory() && !Migrations.owns(table))
+                .toList();
     }
 
     /** Has a gateway reload, truncate or drop the bank's reserves, and says which. */

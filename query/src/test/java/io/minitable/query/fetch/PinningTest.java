@@ -6,14 +6,15 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.MessageLite;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
-import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.LocateResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PinLease;
@@ -27,6 +28,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.rpc.net.ProcessEnvironment;
 import java.time.Duration;
@@ -61,10 +63,17 @@ class PinningTest {
             return CompletableFuture.completedFuture(request).thenApply(_ -> (R)
                     (request instanceof PinRequest pin
                             ? answer(pin).build()
-                            : LocateResponse.newBuilder()
-                                    .addRoutes(route(1, LEFT, 1))
-                                    .addRoutes(route(2, RIGHT, 1))
-                                    .build()));
+                            : locate(((LocateRequest) request).getTableId())));
+        }
+
+        /** Any other table has one tablet. */
+        private static LocateResponse locate(long tableId) {
+            LocateResponse.Builder routes = LocateResponse.newBuilder();
+            return (tableId == TABLE
+                            ? routes.addRoutes(route(1, LEFT, 1)).addRoutes(route(2, RIGHT, 1))
+                            : routes.addRoutes(
+                                    route(10 * tableId, KeyRange.ALL, 1).setTableId(tableId)))
+                    .build();
         }
 
         static TabletRoute.Builder route(long tabletId, KeyRange keys, long epoch) {
@@ -128,9 +137,7 @@ class PinningTest {
             } else if (request.getTabletId() == 1 && request.getStep().hasHold()) {
                 heldOnLeft.add(request.getStep().getPinId());
             }
-            return PinResponse.newBuilder()
-                    .setAt(100)
-                    .setTablet(route(request.getTabletId(), request.getTabletId() == 1 ? LEFT : RIGHT, 1));
+            return plainAnswer(request);
         }
     }
 
@@ -165,21 +172,78 @@ class PinningTest {
         assertThat(servers.heldOnLeft).hasSize(1);
     }
 
-    private void assertPinsAllKeys(Rpc rpc) {
-        Environment environment = Reflection.newProxy(
+    @Test
+    void anExtraTableThatIsGoneCostsOnlyItself() {
+        Environment environment = with(new Servers() {
+            @Override
+            PinResponse.Builder answer(PinRequest request) {
+                if (request.getTableId() == TABLE + 1) {
+                    throw SqlState.UNDEFINED_TABLE.error("the table was dropped");
+                }
+                return request.getTableId() == TABLE
+                        ? plainAnswer(request)
+                        : PinResponse.newBuilder()
+                                .setTablet(route(request.getTabletId(), KeyRange.ALL, 1)
+                                        .setTableId(request.getTableId()));
+            }
+        });
+        try (MinitableClient client = clientIn(environment)) {
+            List<Table> needed = List.of(open(client, TABLE));
+            List<Table> extra = List.of(open(client, TABLE + 1), open(client, TABLE + 2));
+            try (Snapshot snapshot = new Snapshots(environment).takeWhole(needed, extra, new Cancellation())) {
+                assertThat(snapshot.covers(TABLE, List.of(KeyRange.ALL))).isTrue();
+                assertThat(snapshot.covers(TABLE + 1, List.of(KeyRange.ALL))).isFalse();
+                assertThat(snapshot.covers(TABLE + 2, List.of(KeyRange.ALL))).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aSnapshotLiesNoLowerThanTheStartOfAName() {
+        Environment environment = with(new Servers() {
+            @Override
+            PinResponse.Builder answer(PinRequest request) {
+                return plainAnswer(request);
+            }
+        });
+        try (MinitableClient client = clientIn(environment)) {
+            ClusterClock none = Reflection.newProxy(ClusterClock.class, (_, _, _) -> ClusterClock.Bounds.NONE);
+            client.awaitStart(150, none).join();
+            var oneTablet = new Snapshots.Wanted(open(client, TABLE), List.of(KeyRange.only(Key.of(1L))));
+            try (Snapshot snapshot = new Snapshots(environment).take(List.of(oneTablet), new Cancellation())) {
+                assertThat(snapshot.timestamp()).isEqualTo(150);
+            }
+        }
+    }
+
+    private static PinResponse.Builder plainAnswer(PinRequest request) {
+        return PinResponse.newBuilder()
+                .setAt(100)
+                .setTablet(Servers.route(request.getTabletId(), request.getTabletId() == 1 ? LEFT : RIGHT, 1));
+    }
+
+    private Environment with(Rpc rpc) {
+        return Reflection.newProxy(
                 Environment.class,
                 (_, method, arguments) -> method.getName().equals("rpc") ? rpc : method.invoke(process, arguments));
-        var table = TableDescriptor.newBuilder()
-                .setId(TABLE)
-                .setSchema(Messages.of(TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id")));
-        var catalog = new Catalog(CatalogState.newBuilder().addTables(table).build());
+    }
 
-        try (MinitableClient client = MinitableClient.on(environment, List.of("controller:1"), ClientOptions.DEFAULTS);
+    private static MinitableClient clientIn(Environment environment) {
+        return MinitableClient.on(environment, List.of("controller:1"), ClientOptions.DEFAULTS);
+    }
+
+    private static Table open(MinitableClient client, long id) {
+        return client.table(Catalog.Table.of(TableDescriptor.newBuilder()
+                .setId(id)
+                .setSchema(Messages.of(TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id")))
+                .build()));
+    }
+
+    private void assertPinsAllKeys(Rpc rpc) {
+        Environment environment = with(rpc);
+        try (MinitableClient client = clientIn(environment);
                 Snapshot snapshot = new Snapshots(environment)
-                        .take(
-                                List.of(Snapshots.Wanted.whole(
-                                        client.table(catalog.table(TABLE).orElseThrow()))),
-                                new Cancellation())) {
+                        .take(List.of(Snapshots.Wanted.whole(open(client, TABLE))), new Cancellation())) {
             assertThat(snapshot.covers(TABLE, List.of(KeyRange.ALL))).isTrue();
         }
     }

@@ -162,6 +162,23 @@ public final class Catalog {
                 .orElse(0);
     }
 
+    /** Whether the table has been dropped, truncated or renamed since it was like this, even if it has got that name back. */
+    public boolean hasEnded(Table earlier) {
+        return table(earlier.id())
+                .filter(now -> now.name().equals(earlier.name())
+                        && now.descriptor().getRenamedMicros()
+                                == earlier.descriptor().getRenamedMicros())
+                .isEmpty();
+    }
+
+    /** Whether the view has been dropped, replaced or renamed since it was like this, even if it has got that name back. */
+    public boolean hasEnded(ViewDescriptor earlier) {
+        return views.named(earlier.getName())
+                .filter(now -> Views.identityOf(now).equals(Views.identityOf(earlier))
+                        && now.getStartMicros() == earlier.getStartMicros())
+                .isEmpty();
+    }
+
     public CatalogState state() {
         return state;
     }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * A table fence stops writes while the controllers decide on a command that would erase them, such as TRUNCATE, or take their name. It is part of the
  * tablet's record, so both halves of a split have it, and a merged tablet has those of both halves.
  *
- * <p>The fence of a commit that replaces the table stops reads too. Otherwise a reader could see the commit's rows in another table, and
+ * <p>The fence of a rename, or of a commit that replaces the table, stops reads too. Otherwise a reader could see the commit's rows in another table, and
  * then the old rows of this one, which is sealed a moment later.
  *
  * <p>Each has an id, and is lifted by that id. So lifting the fence of a TRUNCATE that was given up leaves that of its repetition.
@@ -47,7 +47,7 @@ public final class TableFences {
         }
         if (record.getReadFencesCount() > 0) {
             throw SqlState.OVERLOADED.error(
-                    "the table cannot be read until the controllers have decided on a commit that replaces it",
+                    "the table cannot be read until the controllers have decided on a commit that replaces or renames it",
                     "Check that most of the controllers are up, and try again.");
         }
     }

@@ -25,6 +25,7 @@ public final class History {
     private final List<SampleRead> snapshotReads = new ArrayList<>();
     private final List<Supplier<List<Attempt>>> commits = new ArrayList<>();
     private final ConservedSums sums = new ConservedSums();
+    private final Replay replay = new Replay();
     private final Map<String, Double> counts = new TreeMap<>();
     private long attempts;
     private long writers;
@@ -49,6 +50,10 @@ public final class History {
 
     public ConservedSums sums() {
         return sums;
+    }
+
+    public Replay replay() {
+        return replay;
     }
 
     /** Counts something that the run has met. */
@@ -167,6 +172,7 @@ public final class History {
         commits.forEach(commit -> WholeCommits.complete(commit.get()));
         sums.check(sampleReads, outcome -> count("sums of samples " + outcome));
         sums.check(snapshotReads, outcome -> count("sums of snapshots " + outcome));
+        replay.check(datedReads, name -> count("reads compared of " + name));
         tables.forEach((tableId, keys) -> {
             keys.values().forEach(LinearizableKeys::check);
             keys.values().forEach(GivenOrder::check);
