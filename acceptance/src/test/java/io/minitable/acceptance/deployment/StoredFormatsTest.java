@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
@@ -54,7 +55,9 @@ class StoredFormatsTest {
                 "release-4-stopped",
                 "release-4-opened-by-5",
                 "release-5",
-                "release-5-stopped"
+                "release-5-stopped",
+                "release-6",
+                "release-6-stopped"
             })
     void aFolderOfALaterReleaseOpensWhole(String release) throws Exception {
         try (Program _ = startOn(release, "data")) {
@@ -62,11 +65,12 @@ class StoredFormatsTest {
             eventually(StoredFormatsTest::assertWhatTheFirstReleaseLacked);
             eventually(() -> assertWhatTheFourthReleaseAdded(release));
             assertOnlyTheLastStepIsLeft();
+            assertWhatTheSixthReleaseAdded(release);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-2", "release-3", "release-4", "release-5"})
+    @ValueSource(strings = {"release-2", "release-3", "release-4", "release-5", "release-6"})
     void aBackupOfALaterReleaseIsRestoredWhole(String release) throws Exception {
         try (Program _ = startOn(release, "empty")) {
             eventually(() -> DriverManager.getConnection(URL, "minitable", "").close());
@@ -76,6 +80,7 @@ class StoredFormatsTest {
             eventually(StoredFormatsTest::assertAllIsThere);
             eventually(StoredFormatsTest::assertWhatTheFirstReleaseLacked);
             eventually(() -> assertWhatTheFourthReleaseAdded(release));
+            assertWhatTheSixthReleaseAdded(release);
         }
     }
 
@@ -200,6 +205,39 @@ class StoredFormatsTest {
                     .containsExactly(List.of("4"));
             assertThat(TestCluster.query(admin, "SELECT 1 FROM pg_class WHERE 'ttl=9 days' = ANY (reloptions)"))
                     .hasSize(1);
+        }
+    }
+
+    /** The commit that was open has written nothing, and frees its keys. The history goes on, and now keeps {@code _commit_ts}. */
+    private static void assertWhatTheSixthReleaseAdded(String release) throws SQLException {
+        if (release.compareTo("release-6") < 0) {
+            return;
+        }
+        try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
+            eventually(() -> Sql.execute(admin, "INSERT INTO loading VALUES (1), (100)"));
+            assertThat(TestCluster.query(admin, "SELECT count(*) FROM loading")).containsExactly(List.of("2"));
+
+            String seconds = TestCluster.query(
+                            admin, "SELECT extract(epoch FROM max(as_of)) + 0.001 FROM minitable.history_times")
+                    .getFirst()
+                    .getFirst();
+            Sql.execute(
+                    admin,
+                    "ALTER TABLE pages ADD COLUMN lang text DEFAULT 'en'",
+                    "ALTER TABLE pages ADD COLUMN size int",
+                    "UPDATE pages SET status = 404, size = 1",
+                    "CALL minitable.stop_history('pages')",
+                    "CALL minitable.keep_history('pages', '100%', '" + seconds + " seconds', '36500 days')");
+            String trend =
+                    "SELECT status, lang, count(*), sum(size) FROM pages_history GROUP BY as_of, 1, 2 ORDER BY as_of";
+            eventually(() -> assertThat(TestCluster.query(admin, trend))
+                    .containsExactly(Arrays.asList("200", "en", "100", null), List.of("404", "en", "100", "100")));
+
+            String unchanged =
+                    "SELECT count(*) FROM pages_history past JOIN pages USING (id) WHERE past._commit_ts = pages._commit_ts";
+            assertThatThrownBy(() -> Sql.execute(admin, unchanged)).hasMessageContaining("did not keep _commit_ts");
+            assertThat(TestCluster.query(admin, unchanged + " AND as_of = (SELECT max(as_of) FROM pages_history)"))
+                    .containsExactly(List.of("100"));
         }
     }
 
