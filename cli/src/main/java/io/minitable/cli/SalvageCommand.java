@@ -180,6 +180,11 @@ final class SalvageCommand implements Callable<Integer> {
     private void printSampleStore(CSVPrinter out) throws IOException {
         try (ColumnShard store = ColumnStorage.inspect(file)) {
             TableSchema schema = withoutUnsampled(store.schema());
+            store.schema().columns().stream()
+                    .filter(column -> column.unsampled() && !column.dropped())
+                    .forEach(column -> System.err.printf(
+                            "Column \"%s\" is unsampled, and is not printed. Leave _commit_ts in the file, so that import --replace spares it.%n",
+                            column.name()));
             printHeaderWithTimestamp(schema, out);
             ShardRows.forEach(store, row -> printWithTimestamp(schema, row, out));
         }

@@ -88,6 +88,21 @@ class ImportTest {
         assertThat(cluster.query("SELECT * FROM " + table + " ORDER BY url")).isEqualTo(ROWS);
     }
 
+    @Test
+    void salvagedRowsReplaceOnlyTheColumnsThatTheyHave() throws IOException, SQLException {
+        cluster.execute("INSERT INTO " + table + " VALUES ('a', 'unsampled', 1, NULL, 200)");
+        String header = "\"_commit_ts\",\"url\",\"score\",\"status\"\n";
+
+        Path bad = Files.writeString(folder.resolve("bad.csv"), header + "7,a,3,500\n7,c,1,n/a\n");
+        assertThat(run(bad, "--replace")).isNotZero();
+        assertThat(cluster.query("SELECT status FROM " + table)).containsExactly(List.of("200"));
+
+        Path lost = Files.writeString(folder.resolve("lost.csv"), header + "7,a,,404\n7,b,2,301\n");
+        assertThat(run(lost, "--replace")).as("%s", output).isZero();
+        assertThat(cluster.query("SELECT url, page_title, score, status FROM " + table + " ORDER BY 1"))
+                .containsExactly(Arrays.asList("a", "unsampled", null, "404"), Arrays.asList("b", null, "2", "301"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"f.csv", "f.jsonl"})
     void arraysAndJsonAreReadAsPostgresOrJsonSpellsThem(String name) throws IOException, SQLException {

@@ -56,8 +56,8 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
             throw RowSource.badFile(
                     "line " + (options.skipLines + 1),
                     "there is no header that names columns of " + target.sqlName(),
-                    "For a file without one, list its columns, as in --columns " + String.join(",", target.columns())
-                            + ".");
+                    "For a file without one, list its columns, as in --columns "
+                            + String.join(",", target.writableColumns()) + ".");
         }
         return best;
     }
@@ -143,6 +143,6 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
 
     /** One name might be a title; two are a header. */
     private boolean isConvincing(Target target) {
-        return knownNames(target) >= Math.min(2, target.columns().size());
+        return knownNames(target) >= Math.min(2, target.writableColumns().size());
     }
 }

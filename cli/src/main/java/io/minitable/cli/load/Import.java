@@ -6,6 +6,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
@@ -29,14 +30,18 @@ final class Import {
     private final FileOptions options;
     private final FileFormat format;
     private final Target target;
+    private final Target readable;
+    private final boolean replaces;
     private final Map<Integer, Value> ofFolders;
 
     /** Fails if the names of the file and its folders already show that it cannot be imported. */
-    Import(Target target, Path file, FileOptions options) {
+    Import(Target target, Path file, FileOptions options, boolean replaces) {
         this.file = file;
         this.options = options;
         this.format = options.format == null ? FileFormat.of(file) : options.format;
         this.target = target;
+        this.readable = target.withCommitTimestamp();
+        this.replaces = replaces;
         this.ofFolders = PartitionedRows.valuesIn(file, options, target);
     }
 
@@ -44,16 +49,20 @@ final class Import {
     long run(Connection connection, DoubleConsumer progress, Consumer<String> notes) throws IOException, SQLException {
         try (RowSource rows = open()) {
             rows.notes().forEach(notes);
+            var spelling = new Spelling(options, target, rows::place);
+            var first = rows.next();
+            if (replaces && first != null && first.containsKey(target.columns().size())) {
+                return new SalvagedRows(target, spelling, first.keySet()).write(connection, first, rows);
+            }
             // Until the copy has ended, closing the connection abandons it.
             CopyIn copy = connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyIn("COPY " + target.sqlName() + " (" + target.sqlColumns()
                             + ") FROM STDIN WITH (DEFAULT '\\D')");
-            var spelling = new Spelling(options, target, rows::place);
             // The gateway skips one byte-order mark, which must not be the start of the first value.
             var piece = new StringBuilder("\uFEFF");
-            for (var row = rows.next(); row != null; row = rows.next()) {
+            for (var row = first; row != null; row = rows.next()) {
                 append(piece, row, spelling);
                 if (piece.length() > PIECE_CHARACTERS) {
                     send(copy, piece);
@@ -66,11 +75,16 @@ final class Import {
             return copy.endCopy();
         } catch (PSQLException refusal) {
             throw inTermsOfTheFile(refusal);
+        } catch (BatchUpdateException failed) {
+            if (failed.getNextException() instanceof PSQLException refusal) {
+                throw inTermsOfTheFile(refusal);
+            }
+            throw failed;
         }
     }
 
     private RowSource open() throws IOException {
-        RowSource rows = format.open(file, options, target);
+        RowSource rows = format.open(file, options, readable);
         return ofFolders.isEmpty() ? rows : new PartitionedRows(rows, ofFolders, target);
     }
 

@@ -110,7 +110,7 @@ public final class ImportCommand implements Callable<Integer> {
                 .flush());
         Runtime.getRuntime().addShutdownHook(ifStopped);
         try {
-            return new ImportQueue(files, target, options, new Display(bar, files.size())).run(connections);
+            return new ImportQueue(files, target, options, replace, new Display(bar, files.size())).run(connections);
         } finally {
             bar.ifPresent(ProgressBar::close);
             Runtime.getRuntime().removeShutdownHook(ifStopped);

@@ -32,6 +32,7 @@ final class ImportQueue {
     private final List<Path> files;
     private final Target target;
     private final FileOptions options;
+    private final boolean replaces;
     private final Listener listener;
     private final Queue<Path> waiting;
     private final Queue<MinitableException> failures = new ConcurrentLinkedQueue<>();
@@ -47,7 +48,8 @@ final class ImportQueue {
         void note(Path file, String text);
     }
 
-    ImportQueue(List<Path> files, Target target, FileOptions options, Listener listener) {
+    ImportQueue(List<Path> files, Target target, FileOptions options, boolean replaces, Listener listener) {
+        this.replaces = replaces;
         this.files = files;
         this.target = target;
         this.options = options;
@@ -66,7 +68,7 @@ final class ImportQueue {
         Map<Path, Import> imports = new HashMap<>();
         for (Path file : files) {
             try {
-                imports.put(file, new Import(target, file, options));
+                imports.put(file, new Import(target, file, options, replaces));
             } catch (MinitableException failure) {
                 throw withOutcome(List.of(inFile(file, failure)));
             }

@@ -3,7 +3,9 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.core.TableSchema;
 import io.minitable.sql.function.Sql;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.types.value.TimeZones;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -37,7 +39,7 @@ record Target(
         List<String> typeNames,
         Set<String> required,
         Set<String> generated,
-        boolean hasKey,
+        Set<String> key,
         ZoneId zone) {
     static final int UNKNOWN = -1;
     static final int JSON = Types.JAVA_OBJECT;
@@ -49,8 +51,8 @@ record Target(
             "SELECT column_name FROM information_schema.columns WHERE table_name = ? AND is_nullable = 'NO'";
     private static final String GENERATED =
             "SELECT column_name FROM information_schema.columns WHERE table_name = ? AND is_generated = 'ALWAYS'";
-    private static final String KEYS = "SELECT constraint_name FROM information_schema.table_constraints"
-            + " WHERE table_name = ? AND constraint_type = 'PRIMARY KEY'";
+    private static final String KEY =
+            "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = ?";
 
     static Target describe(Connection connection, String table) throws SQLException {
         String sqlName = connection.unwrap(PGConnection.class).escapeIdentifier(table);
@@ -77,8 +79,32 @@ record Target(
                 typeNames,
                 namesOf(connection, REQUIRED, table),
                 generated,
-                !namesOf(connection, KEYS, table).isEmpty(),
+                namesOf(connection, KEY, table),
                 TimeZones.parse(zone));
+    }
+
+    /** With {@code _commit_ts} as a last column. The files of {@code salvage} have that. */
+    Target withCommitTimestamp() {
+        return new Target(
+                sqlName,
+                Trees.append(columns, TableSchema.COMMIT_TIMESTAMP),
+                Trees.append(types, Types.BIGINT),
+                Trees.append(typeNames, "int8"),
+                required,
+                generated,
+                key,
+                zone);
+    }
+
+    /** Those that a file can fill. */
+    List<String> writableColumns() {
+        return columns.stream()
+                .filter(name -> !name.equals(TableSchema.COMMIT_TIMESTAMP))
+                .toList();
+    }
+
+    boolean hasKey() {
+        return !key.isEmpty();
     }
 
     /** The first column of a query that takes the table's name. */
@@ -145,7 +171,7 @@ record Target(
                 throw RowSource.badFile(
                         place,
                         "table " + sqlName + " has no column \"" + name + "\"",
-                        "Its columns are " + String.join(", ", columns)
+                        "Its columns are " + String.join(", ", writableColumns())
                                 + ". To leave others out, pass --skip-unknown-columns.");
             }
             if (position != UNKNOWN && positions.contains(position)) {
