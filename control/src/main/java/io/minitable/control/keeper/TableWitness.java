@@ -11,7 +11,6 @@ import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.WitnessedKeys;
 import io.minitable.rpc.Messages;
-import io.minitable.rpc.history.Lineages;
 import io.minitable.rpc.history.Witness;
 import io.minitable.rpc.history.Witness.Verdict;
 import java.util.ArrayList;
@@ -29,7 +28,7 @@ final class TableWitness {
     private static final int MAX_NOTES = 4;
     private static final Source UNKNOWN = Source.getDefaultInstance();
 
-    private final Witness witness = new Witness(List.of(), Lineages.MAX_BRANCHES);
+    private final Witness witness = new Witness(List.of());
     private final KeyRangeMap<Source> sources = new KeyRangeMap<>();
     private final List<KeyRange> changedKeys = new ArrayList<>();
 
@@ -131,9 +130,7 @@ final class TableWitness {
 
     /** Where the lineage has left the one that was witnessed. It changes nothing. */
     List<LostWrites> forksFrom(KeyRange keys, Lineage lineage) {
-        return new Witness(witness.save(), Lineages.MAX_BRANCHES)
-                .recall(keys, lineage)
-                .losses();
+        return new Witness(witness.save()).recall(keys, lineage).losses();
     }
 
     private void adopt(KeyRange keys, Recollection recollection, List<Long> abandonedIds) {

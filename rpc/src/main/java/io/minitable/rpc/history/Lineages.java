@@ -10,9 +10,6 @@ public final class Lineages {
     /** How many branches a tablet lists. A witness that has missed more cannot be checked against it. */
     public static final int MAX_BRANCHES = 64;
 
-    /** Without the clock, each write adds a microsecond. */
-    private static final long BRIEF_MICROS = 1_000_000;
-
     private static final List<Branch> ORIGIN = List.of(Branch.getDefaultInstance());
 
     /** How a lineage that is heard stands to one that is known. */
@@ -168,29 +165,11 @@ public final class Lineages {
                         : beforeHolds(fork, way.get(next).getHeldFrom());
             }
         }
-        return estimateCompleteUntil(entryBefore(lost.getBranches(0)), way);
-    }
-
-    /**
-     * For a lost history that is listed only from a time after the fork. The present one most likely began with the last branch that follows
-     * an entry from before that time. But a restored tablet counts on from its old time until it hears the clock, and then leaps into a
-     * further branch. So brief branches before a leap are taken for new too.
-     */
-    private static long estimateCompleteUntil(long lostFrom, List<Branch> way) {
-        int first = way.size() - 1;
-        while (first >= 0 && entryBefore(way.get(first)) > lostFrom) {
-            first--;
-        }
-        if (first < 0) {
-            return lostFrom;
-        }
-        boolean hasLeapt = way.get(first).getIdleMicros() > BRIEF_MICROS;
-        while (hasLeapt
-                && first > 1
-                && entryBefore(way.get(first)) - way.get(first - 1).getFrom() < BRIEF_MICROS) {
-            first--;
-        }
-        return beforeHolds(entryBefore(way.get(first)), way.get(first).getHeldFrom());
+        // The fork is before all that the lost one lists. Only the branch on which every tablet starts is certainly
+        // before it too.
+        return way.size() > 1 && ORIGIN.contains(way.getFirst())
+                ? beforeHolds(entryBefore(way.get(1)), way.get(1).getHeldFrom())
+                : 0;
     }
 
     /** The time, or an earlier one that is below the holds. {@code heldFrom} is as in a {@link Branch}. */

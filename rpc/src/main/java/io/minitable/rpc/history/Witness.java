@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers the furthest lineage that it has heard for each key of one table, and judges others by it. */
 public final class Witness {
-    private final int maxBranches;
     private final KeyRangeMap<Seen> seen = new KeyRangeMap<>();
 
     /** With a track, that has the times. Without one, neighbours that are equal become one part. */
@@ -83,9 +82,8 @@ public final class Witness {
      */
     public record Recall(List<KeyRange> adopted, List<LostWrites> losses) {}
 
-    /** It keeps the latest {@code maxBranches} of each lineage, and cannot judge one that ended before those. */
-    public Witness(List<WitnessedKeys> saved, int maxBranches) {
-        this.maxBranches = maxBranches;
+    /** It keeps the latest {@link Lineages#MAX_BRANCHES} of each lineage, and cannot judge one that ended before those. */
+    public Witness(List<WitnessedKeys> saved) {
         restore(saved);
     }
 
@@ -179,7 +177,7 @@ public final class Witness {
 
     private Seen abridged(Lineage lineage, @Nullable Branch lostBranch) {
         return new Seen(
-                Lineages.abridge(lineage, maxBranches).getBranchesList(),
+                Lineages.abridge(lineage, Lineages.MAX_BRANCHES).getBranchesList(),
                 lineage.getLast(),
                 Lineages.lastEntry(lineage),
                 lostBranch,

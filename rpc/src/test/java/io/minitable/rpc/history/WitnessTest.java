@@ -18,18 +18,18 @@ class WitnessTest {
     private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(5L));
 
     private final Random random = new Random(1);
-    private final Witness witness = new Witness(List.of(), 4);
+    private final Witness witness = new Witness(List.of());
 
     @Test
     void pointsOfOneHistoryNeverForkInAnyOrderHoweverAbridged() {
         for (int run = 0; run < 200; run++) {
             List<Lineage> points = grow(Lineages.of(List.of(), 0), 300);
-            Witness fresh = new Witness(List.of(), 4);
+            Witness fresh = new Witness(List.of());
             for (int i = 0; i < 100; i++) {
                 Lineage point = Lineages.abridge(any(points), 1 + random.nextInt(8));
                 KeyRange keys = random.nextBoolean() ? KeyRange.ALL : any(HALVES);
                 assertThat(fresh.hear(keys, point)).isInstanceOf(Verdict.Plain.class);
-                fresh = new Witness(fresh.save(), 4);
+                fresh = new Witness(fresh.save());
             }
         }
     }
@@ -40,8 +40,8 @@ class WitnessTest {
         Lineage right = elect(left, 200);
         witness.hear(HALVES.getFirst(), left);
         witness.hear(HALVES.getLast(), right);
-        Witness other = new Witness(witness.save(), 4);
-        Witness third = new Witness(witness.save(), 4);
+        Witness other = new Witness(witness.save());
+        Witness third = new Witness(witness.save());
 
         assertThat(witness.hear(KeyRange.ALL, merge(HALVES.getFirst(), left, HALVES.getLast(), right, 300)))
                 .isEqualTo(Verdict.Plain.AGREED);
@@ -56,7 +56,7 @@ class WitnessTest {
     void manyMergesKeepALineageBoundedAndAnAbsentWitnessSeesNoFork() {
         KeyRange keys = new KeyRange(Key.EMPTY, Key.of(1L));
         Lineage merged = elect(Lineages.of(List.of(), 0), 10);
-        Witness absent = new Witness(List.of(), 4);
+        Witness absent = new Witness(List.of());
         for (long start = 1; start < 200; start++) {
             KeyRange next = new KeyRange(keys.end(), Key.of(start + 1));
             Lineage right = elect(Lineages.of(List.of(), 0), 10 * start);
@@ -89,7 +89,7 @@ class WitnessTest {
             List<Lineage> points = grow(Lineages.of(List.of(), 0), 60);
             Lineage known = points.getLast();
             Lineage copy = any(points);
-            Witness fresh = new Witness(List.of(), 4);
+            Witness fresh = new Witness(List.of());
             fresh.hear(KeyRange.ALL, known);
             Lineage restored = elect(copy, copy.getLast() + 1 + random.nextInt(100));
 
@@ -114,7 +114,28 @@ class WitnessTest {
     }
 
     @Test
-    void withNoBranchInCommonALossBeginsBeforeWhatARestoredTabletLoggedWithoutTheClock() {
+    void aLossNeverBeginsAfterItsForkHoweverManyBranchesFollowedThat() {
+        for (int branches : new int[] {5, 60, 100}) {
+            var own = new Witness(List.of());
+            Lineage copy = at(elect(Lineages.of(List.of(), 0), 10), 20);
+            Lineage lost = at(copy, 30);
+            Lineage present = copy;
+            for (int i = 0; i < branches; i++) {
+                lost = elect(lost, 1_000 + i);
+            }
+            // A restored tablet counts on from its old time, and has elections too.
+            for (int i = 0; i < 3; i++) {
+                present = elect(present, 40 + i);
+            }
+            own.hear(KeyRange.ALL, lost);
+
+            assertThat(own.hear(KeyRange.ALL, at(present, 2_000)))
+                    .isEqualTo(forked(KeyRange.ALL, branches < Lineages.MAX_BRANCHES ? 20 : 0, lost.getLast()));
+        }
+    }
+
+    @Test
+    void aLossBeginsBeforeWhatARestoredTabletLoggedWithoutTheClock() {
         long second = 1_000_000;
         Lineage copy = at(elect(Lineages.of(List.of(), 0), second), 10 * second);
         Lineage lost = at(copy, 12 * second);

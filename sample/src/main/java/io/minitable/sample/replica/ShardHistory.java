@@ -29,8 +29,6 @@ final class ShardHistory {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_UNREPORTED = 1_000;
     private static final int MAX_SUPERSEDED = 8;
-    /** Enough to recognise the late messages of the last few leaders. */
-    private static final int BRANCHES = 4;
 
     private final long shardId;
     private final ShardFiles files;
@@ -48,7 +46,7 @@ final class ShardHistory {
     private ShardHistory(long shardId, ShardFiles files, ShardHistoryRecord record) {
         this.shardId = shardId;
         this.files = files;
-        this.witness = new Witness(record.getWitnessedList(), BRANCHES);
+        this.witness = new Witness(record.getWitnessedList());
         this.superseded = new ArrayList<>(record.getSupersededList());
         this.tableId = record.getTableId();
         this.assignedVersion = record.getAssignedVersion();
@@ -104,7 +102,7 @@ final class ShardHistory {
     boolean canAdopt(ExportReply export, TableDescriptor table) {
         return export.getLastAbandonedTabletId() == lastAbandoned(table)
                 && (!recorded || lastAbandonedTabletId == lastAbandoned(table))
-                && hearAll(new Witness(witness.save(), BRANCHES), export);
+                && hearAll(new Witness(witness.save()), export);
     }
 
     /** Witnesses all that a replica has whose rows it {@link #canAdopt}. */
