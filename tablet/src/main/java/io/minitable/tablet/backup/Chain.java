@@ -82,10 +82,14 @@ final class Chain {
         var claims = new Claims(archives, own);
         claims.requireNone(known);
         List<BackupRef> named = basesInManifest();
-        own.manifest().delete();
+        boolean hasWarned = own.manifest().delete();
         claims.requireNone(known);
         endClaims(named.isEmpty() ? bases : named);
         discard();
+        if (!hasWarned) {
+            // An earlier attempt had no room for a warning either, and its delete may still be on its way.
+            var _ = own.manifest().warn();
+        }
         claims.delete();
         own.archive().removeIfEmpty("");
     }

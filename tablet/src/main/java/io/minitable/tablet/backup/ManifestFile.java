@@ -85,27 +85,35 @@ record ManifestFile(BackupFiles backup) {
         }
     }
 
-    /** From now on the backup cannot be restored, or be the base of a new increment. Another backup's manifest stays. */
-    void delete() {
-        delete(SPARE);
-        delete(NAME);
+    /** From now on the backup cannot be restored, or be the base of a new increment. Another backup's manifest stays. False if there was no room for a warning. */
+    boolean delete() {
+        boolean hasWarnedOfSpare = delete(SPARE);
+        boolean hasWarned = delete(NAME);
         archive().removeIfEmpty(WARNINGS);
+        return hasWarnedOfSpare && hasWarned;
     }
 
-    private void delete(String name) {
+    private boolean delete(String name) {
         if (!isOwn(name)) {
-            return;
+            return true;
         }
+        Optional<String> warning = warn();
+        if (!isOwn(name) || archive().delete(name)) {
+            warning.ifPresent(archive()::delete);
+        }
+        return warning.isPresent();
+    }
+
+    /** Gives the warning's name, unless it cannot be written. A full store is the best reason to drop a backup. */
+    Optional<String> warn() {
         String warning = WARNINGS + "/" + UUID.randomUUID();
         try {
             archive().createFolder(WARNINGS);
             boolean _ = archive().create(warning, ByteString.EMPTY);
+            return Optional.of(warning);
         } catch (MinitableException failure) {
-            // A full store is the best reason to drop a backup.
-            LOG.warn("Deleting a manifest without a warning to the next backup: {}", failure.getMessage());
-        }
-        if (!isOwn(name) || archive().delete(name)) {
-            boolean _ = archive().delete(warning);
+            LOG.warn("The next backup cannot be warned of the delete of a manifest: {}", failure.getMessage());
+            return Optional.empty();
         }
     }
 }

@@ -1,11 +1,13 @@
 package io.minitable.tablet.backup;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.SqlState;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** A store in memory. Like S3 it has no folders, so an upload can end after its folder was deleted. */
 final class Bucket {
@@ -14,6 +16,8 @@ final class Bucket {
 
     /** Runs before the next delete takes effect. */
     Runnable duringDelete = () -> {};
+
+    BooleanSupplier isFull = () -> false;
 
     SortedMap<String, ByteString> under(String folder) {
         return objects.subMap(folder + "/", folder + "0");
@@ -34,6 +38,9 @@ final class Bucket {
             @Override
             public boolean create(String name, ByteString content) {
                 duringUpload.run();
+                if (isFull.getAsBoolean()) {
+                    throw new SqlState("53100").error("the store is full");
+                }
                 return objects.putIfAbsent(location + "/" + name, content) == null;
             }
 

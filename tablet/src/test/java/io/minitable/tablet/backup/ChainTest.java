@@ -419,4 +419,22 @@ class ChainTest {
         chainAt("/monday", List.of()).delete();
         assertThat(bucket.objects).isEmpty();
     }
+
+    @Test
+    void soItDoesIfTheStoreWasTooFullForAWarning() throws IOException {
+        fill(KEYS);
+        var earlier = new Chain(bucket::at, "/monday", 99, List.of());
+        earlier.own().begin();
+        earlier.own().finish(BackupManifest.newBuilder().setId(99).build());
+        bucket.isFull = () -> bucket.objects.keySet().stream()
+                .anyMatch(name -> name.contains(earlier.own().folder()));
+        bucket.duringDelete = () -> {
+            earlier.delete();
+            assertDoesNotThrow(() -> backUp("/monday", null));
+        };
+
+        earlier.delete();
+
+        assertHolds("/monday", table);
+    }
 }
