@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -259,6 +260,48 @@ class CutOffReplicasTest {
         }
 
         restore.run();
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void norIfTheClusterHasGrownLargeAndAllItsOtherServersHearTheControllers() {
+        Table table = open(program());
+        Runnable restore = copyTheMembersAndMoveOneTo(() -> {
+            IntStream.range(6, 13).forEach(number -> scene.cluster.add("t" + number, NodeRole.TABLET));
+            SimulatedNode heir = scene.cluster.add("t5", NodeRole.TABLET);
+            scene.runSeconds(5);
+            return heir;
+        });
+        spare.crash();
+        scene.network.hold(packet ->
+                members.stream().anyMatch(member -> member.name().equals(packet.from()))
+                        && !packet.to().startsWith("t")
+                        && !packet.to().equals(far.name()));
+
+        restore.run();
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void norIfTheyHaveAllBeenDrainedSince() {
+        Table table = open(program());
+        List<SimulatedNode.Backup> backups =
+                members.stream().map(SimulatedNode::backUp).toList();
+        List.of("t5", "t6").forEach(name -> scene.cluster.add(name, NodeRole.TABLET));
+        scene.runSeconds(5);
+        cutOffWith(List.of());
+        for (SimulatedNode member : members) {
+            scene.world.await(scene.cluster.control().drainNode(member.name()));
+            member.crash();
+        }
+        scene.runSeconds(30);
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        spare.crash();
+        scene.network.heal();
+
+        members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
 
         assertNotServed(table);
     }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import com.google.common.collect.EvictingQueue;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ServerList;
 import io.minitable.rpc.Environment;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * The tablet servers that this one knows of. An old disk lacks those that joined later, so a server that has yet to hear the
- * controllers adds those that others name, and those that greet it. Each greets the next few, in the order of their addresses.
+ * controllers adds those that others name, and those that greet it. Each greets the next few, in the order of their addresses,
+ * and the removed ones among those, which may come back from an old disk.
  */
 final class KnownServers {
     /** A server that has run so long has been greeted, even if a connection had to be made anew. */
@@ -25,11 +28,17 @@ final class KnownServers {
 
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_GREETED = 8;
+    private static final int MAX_REMOVED = 16;
 
     private final Environment environment;
     private final Cluster cluster;
     private final Runnable onLearning;
     private final Set<String> learned = new HashSet<>();
+
+    /** Those that this one greeted last. */
+    private List<String> greeted = List.of();
+
+    private final Queue<String> removed = EvictingQueue.create(MAX_REMOVED);
 
     KnownServers(Environment environment, Cluster cluster, Runnable onLearning) {
         this.environment = environment;
@@ -68,14 +77,14 @@ final class KnownServers {
         }
     }
 
-    /** A large cluster keeps each server's peers few while it can, and has others left to name this one. */
     private void greet() {
-        if (cluster.otherTabletServers().size() > MAX_GREETED && cluster.hearsControllers()) {
-            return;
-        }
+        List<String> others = others();
+        removed.removeIf(others::contains);
+        greeted.stream().filter(address -> !others.contains(address)).forEach(removed::add);
+        greeted = others.stream().limit(MAX_GREETED).toList();
+
         ServerList greeting = listOf(List.of(self()));
-        others().stream()
-                .limit(MAX_GREETED)
+        Stream.concat(greeted.stream(), removed.stream())
                 .forEach(address -> environment.rpc().call(address, TabletAdminMethods.GREET, greeting, INTERVAL));
     }
 
