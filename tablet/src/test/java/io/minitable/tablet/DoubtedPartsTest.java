@@ -54,6 +54,23 @@ class DoubtedPartsTest {
         assertThat(listedNotes(next)).singleElement().asString().startsWith(rows + " rows of table");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 3_000})
+    void everyReplicaKeepsTheRowsSoTheLeadersDiskMayDieBeforeTheyAreListed(int rows) {
+        CommitRequests commit = cluster.commit(0);
+        cluster.stage(commit.stage(puts(0, rows, "a")));
+        cluster.step(0, commit.hold());
+        cluster.step(0, commit.tell(IN_DOUBT));
+        cluster.world.runFor(Duration.ofSeconds(2));
+        assertThat(isLocked(0)).isFalse();
+
+        leader.losePower();
+        cluster.listAsCommitted(commit.id());
+        cluster.world.runFor(Duration.ofSeconds(1));
+
+        assertThat(listedNotes(cluster.leader(0))).singleElement().asString().startsWith(rows + " rows of table");
+    }
+
     @Test
     void manyPartsShareAFileAndAreListedOneByOne() {
         List<CommitRequests> commits =

@@ -1,8 +1,13 @@
 package io.minitable.tablet.replica;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.AbandonedRowsHeader;
+import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.DoubtedPart;
 import io.minitable.protocol.LostWrites;
@@ -19,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A home cannot tell a rollback from an election, so a file is at first {@linkplain UnlistedFiles unlisted}. It is listed, and the
  * part's keys with it as lost, if the home has been forced since the hold, or a listed loss may include its decision, or controllers that
- * were the home have been reminded of the commit. Only the leader that discards a part has its file. On the loop only.
+ * were the home have been reminded of the commit. The leader writes the file before it discards the part. Each follower
+ * writes one too as it applies that, but waits for nothing. On the loop only.
  */
 final class DroppedParts {
     private static final Logger LOG = LoggerFactory.getLogger(DroppedParts.class);
@@ -67,6 +75,15 @@ final class DroppedParts {
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean isBundling;
 
+    /** What followers have yet to write, and how many parts those are. */
+    private final Deque<Frozen> copies = new ArrayDeque<>();
+
+    private int copiedParts;
+    private boolean isCopying;
+
+    /** Small parts of one tablet, whose rows stay readable until it is closed. */
+    private record Frozen(FrozenTablet tablet, List<PartFiles.SmallPart> parts, int keys, String bundleName) {}
+
     private record Waiting(Replica leader, CommitPart part, CompletableFuture<Boolean> isKept) {}
 
     DroppedParts(
@@ -90,7 +107,7 @@ final class DroppedParts {
 
     /** As {@link #keep}, for a part in doubt. It gives false if the part or the replica has ended first. */
     CompletableFuture<Boolean> keepSoon(Replica leader, CommitPart part) {
-        if (part.size() > SMALL_KEYS || part.bytes() > SMALL_BYTES) {
+        if (!isSmall(part)) {
             return keep(leader, part, part.doubt());
         }
         waiting.add(new Waiting(leader, part, new CompletableFuture<>()));
@@ -98,11 +115,49 @@ final class DroppedParts {
         return waiting.getLast().isKept;
     }
 
+    private static boolean isSmall(CommitPart part) {
+        return part.size() <= SMALL_KEYS && part.bytes() <= SMALL_BYTES;
+    }
+
+    /** To be called just before a follower applies the entry that lets these parts be discarded. */
+    void keepCopies(Replica follower, List<CommitId> commits) {
+        List<CommitPart> parts = commits.stream()
+                .flatMap(commit -> Stream.ofNullable(follower.tablet().parts().get(commit)))
+                .filter(CommitPart::isInDoubt)
+                .toList();
+        parts.stream().filter(part -> !isSmall(part)).forEach(part -> write(follower, part, part.doubt(), false));
+        List<CommitPart> small = parts.stream().filter(DroppedParts::isSmall).toList();
+        if (!small.isEmpty() && copiedParts < MAX_PARTS) {
+            copies.add(freeze(follower, small));
+            copiedParts += small.size();
+            copyNext();
+        }
+    }
+
+    private void copyNext() {
+        if (isCopying || copies.isEmpty()) {
+            return;
+        }
+        isCopying = true;
+        List<Frozen> bundle = new ArrayList<>();
+        for (int keys = 0; !copies.isEmpty() && keys < BUNDLE_KEYS && bundle.size() < BUNDLE_PARTS; ) {
+            bundle.add(copies.remove());
+            keys += bundle.getLast().keys;
+            copiedParts -= bundle.getLast().parts.size();
+        }
+        write(bundle, false).thenRun(() -> {
+            isCopying = false;
+            copyNext();
+        });
+    }
+
     /** Completes once the part may be discarded. It never fails, since the part has to end: without a file, its keys are listed at once. */
     CompletableFuture<Boolean> keep(Replica leader, CommitPart part, CommitOutcome.Doubt doubt) {
-        if (part.size() == 0) {
-            return CompletableFuture.completedFuture(true);
-        }
+        return part.size() == 0 ? CompletableFuture.completedFuture(true) : write(leader, part, doubt, true);
+    }
+
+    private CompletableFuture<Boolean> write(
+            Replica leader, CommitPart part, CommitOutcome.Doubt doubt, boolean isNeeded) {
         FrozenTablet tablet = leader.tablet().freeze();
         AbandonedRowsHeader header = header(leader, part, doubt, tablet);
         String name = nameOf(leader, part, KeptRows.SUFFIX);
@@ -112,7 +167,7 @@ final class DroppedParts {
                 files.write(name, header, rows);
             }
         });
-        return watch(name, Map.of(name, header.getPart()), written.whenComplete((_, _) -> tablet.close()));
+        return watch(name, Map.of(name, header.getPart()), written.whenComplete((_, _) -> tablet.close()), isNeeded);
     }
 
     /** One bundle is written at a time, and the next has all that came meanwhile. */
@@ -146,35 +201,55 @@ final class DroppedParts {
         if (bundle.isEmpty()) {
             return Futures.done();
         }
-        Map<Long, FrozenTablet> tablets = new TreeMap<>();
-        Map<String, DoubtedPart> described = new TreeMap<>();
-        List<PartFiles.SmallPart> parts = new ArrayList<>();
-        for (Waiting each : bundle) {
-            FrozenTablet tablet = tablets.computeIfAbsent(
-                    each.leader.id(), _ -> each.leader.tablet().freeze());
-            String name = nameOf(each.leader, each.part, KeptRows.SUFFIX);
-            AbandonedRowsHeader header = header(each.leader, each.part, each.part.doubt(), tablet);
-            List<Key> keys = each.part.lockedKeys();
-            long heldAt = each.part.heldAt();
-            described.put(name, header.getPart());
-            parts.add(new PartFiles.SmallPart(name, header, () -> tablet.stagedRows(keys, heldAt)));
-        }
-        String name = nameOf(bundle.getLast().leader, bundle.getLast().part, PartFiles.BUNDLE_SUFFIX);
-        CompletableFuture<Void> written = writer.run(() -> files.writeBundle(name, parts))
-                .whenComplete((_, _) -> tablets.values().forEach(FrozenTablet::close));
-        return watch(name, described, written).thenRun(() -> bundle.forEach(each -> each.isKept.complete(true)));
+        List<Frozen> frozen = bundle.stream()
+                .collect(groupingBy(Waiting::leader, LinkedHashMap::new, mapping(Waiting::part, toList())))
+                .entrySet()
+                .stream()
+                .map(ofTablet -> freeze(ofTablet.getKey(), ofTablet.getValue()))
+                .toList();
+        return write(frozen, true).thenRun(() -> bundle.forEach(each -> each.isKept.complete(true)));
     }
 
+    private Frozen freeze(Replica replica, List<CommitPart> parts) {
+        FrozenTablet tablet = replica.tablet().freeze();
+        List<PartFiles.SmallPart> small = new ArrayList<>();
+        for (CommitPart part : parts) {
+            List<Key> keys = part.lockedKeys();
+            long heldAt = part.heldAt();
+            small.add(new PartFiles.SmallPart(
+                    nameOf(replica, part, KeptRows.SUFFIX),
+                    header(replica, part, part.doubt(), tablet),
+                    () -> tablet.stagedRows(keys, heldAt)));
+        }
+        return new Frozen(
+                tablet,
+                small,
+                parts.stream().mapToInt(CommitPart::size).sum(),
+                nameOf(replica, parts.getLast(), PartFiles.BUNDLE_SUFFIX));
+    }
+
+    private CompletableFuture<Boolean> write(List<Frozen> bundle, boolean isNeeded) {
+        List<PartFiles.SmallPart> parts =
+                bundle.stream().flatMap(each -> each.parts.stream()).toList();
+        Map<String, DoubtedPart> described = new TreeMap<>();
+        parts.forEach(part -> described.put(part.name(), part.header().getPart()));
+        String name = bundle.getLast().bundleName;
+        CompletableFuture<Void> written = writer.run(() -> files.writeBundle(name, parts))
+                .whenComplete((_, _) -> bundle.forEach(each -> each.tablet.close()));
+        return watch(name, described, written, isNeeded);
+    }
+
+    /** {@code isNeeded} says that no other replica is known to have the file. */
     private CompletableFuture<Boolean> watch(
-            String name, Map<String, DoubtedPart> parts, CompletableFuture<Void> written) {
+            String name, Map<String, DoubtedPart> parts, CompletableFuture<Void> written, boolean isNeeded) {
         return written.handle((_, failure) -> {
             warn(name, failure);
-            if (failure != null) {
-                lossListener.accept(
-                        parts.values().stream().map(DoubtedPart::getLoss).toList());
-            } else {
+            if (failure == null) {
                 doubted.put(name, parts);
                 listLost(Set.of(name), List.of());
+            } else if (isNeeded) {
+                lossListener.accept(
+                        parts.values().stream().map(DoubtedPart::getLoss).toList());
             }
             return true;
         });

@@ -346,6 +346,9 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         // The controllers have disposed of the range as it was, and have given up any child.
         TabletCommand command =
                 withdrawn ? logged.toBuilder().clearSplit().clearAbsorb().build() : logged;
+        if (command.getCommits().getSetAsideCount() > 0 && !leading()) {
+            replicas.droppedParts().keepCopies(this, command.getCommits().getSetAsideList());
+        }
         Tablet.Applied applied;
         try {
             applied = tablet.apply(index, command, () -> group().membersAt(index), next.drain());
