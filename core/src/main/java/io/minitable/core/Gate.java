@@ -20,6 +20,9 @@ public enum Gate {
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
     ATOMIC_COMMITS(6),
 
+    /** The catalog lists the backups that schedules have taken. */
+    SCHEDULED_BACKUPS(7),
+
     /** A history keeps its rows' commit timestamps, has dates apart from watermarks, and remembers its source. */
     HISTORY_RECORDS(7);
 

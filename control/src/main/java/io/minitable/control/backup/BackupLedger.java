@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.PluginState;
+import io.minitable.core.Gate;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupSchedule;
 import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** The replicated records. It stores what it is given, and keeps the schedules in step with the catalog's list of their changes. */
+/** The replicated records. It stores what it is given, and keeps the schedules and their backups in step with the catalog's lists. */
 final class BackupLedger implements PluginState {
     private final Map<Long, BackupJob> jobs = new LinkedHashMap<>();
     private final Map<Long, BackupJob> running = new LinkedHashMap<>();
@@ -31,6 +33,9 @@ final class BackupLedger implements PluginState {
             catalog.listScheduleChanges(Schedules.changesIn(change, catalog.nextVersion()));
         }
         make(change);
+        if (Gate.SCHEDULED_BACKUPS.isOpenAt(catalog.catalog().clusterVersion())) {
+            catalog.listScheduledBackups(Schedules.backupsToList(this));
+        }
         return ByteString.EMPTY;
     }
 
@@ -38,6 +43,11 @@ final class BackupLedger implements PluginState {
     @Override
     public void catalogChanged(Catalog catalog) {
         catalog.state().getScheduleChangesList().forEach(change -> make(Schedules.follow(this, change)));
+        make(BackupRecords.newBuilder()
+                .addAllJobs(catalog.state().getScheduledBackupsList().stream()
+                        .filter(listed -> !jobs.containsKey(listed.getId()))
+                        .toList())
+                .build());
     }
 
     /** Messages that are written one after another parse as one. */
@@ -76,9 +86,17 @@ final class BackupLedger implements PluginState {
     }
 
     void apply(BackupRecords change) {
+        boolean hasRecalled = false;
         for (BackupJob job : change.getJobsList()) {
-            jobs.put(job.getId(), job);
+            hasRecalled |= jobs.put(job.getId(), job) == null && job.getEnded();
             running.compute(job.getId(), (_, _) -> job.getEnded() ? null : job);
+        }
+        if (hasRecalled) {
+            List<BackupJob> all = jobs();
+            jobs.clear();
+            all.stream()
+                    .sorted(Comparator.comparingLong(job -> job.getMarks().getStartedAt()))
+                    .forEach(job -> jobs.put(job.getId(), job));
         }
         change.getRemovedJobIdsList().forEach(jobs::remove);
         change.getSchedulesList().forEach(schedule -> schedules.put(schedule.getLocation(), schedule));

@@ -2,6 +2,8 @@ package io.minitable.control.backup;
 
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupJob;
+import io.minitable.protocol.BackupJobMarks;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupSchedule;
 import io.minitable.protocol.ScheduleChange;
@@ -17,6 +19,9 @@ final class Schedules {
 
     /** Of one schedule's backups. It leaves room for a time in which none can be dropped. */
     static final int MAX_REMEMBERED = 2 * MAX_KEPT;
+
+    /** Each takes about 200 bytes of the catalog. */
+    private static final int MAX_LISTED = 1_000;
 
     /** Sums of times and periods must not overflow. */
     private static final long MAX_PERIOD_MICROS = TimeUnit.DAYS.toMicros(36_600);
@@ -78,6 +83,24 @@ final class Schedules {
                                 .map(ended -> ScheduleChange.newBuilder().setLocation(ended)))
                 .map(change -> change.setVersion(version).build())
                 .toList();
+    }
+
+    /** The backups that controllers which went back in time have to hear of, or those would never expire. It has only what never changes. */
+    static List<BackupJob> backupsToList(BackupLedger ledger) {
+        return ledger.jobs().reversed().stream()
+                .filter(job -> !job.getSchedule().isEmpty() && Jobs.hasFiles(job) && Jobs.hasSucceeded(job))
+                .limit(MAX_LISTED)
+                .map(job -> job.toBuilder()
+                        .clearRevision()
+                        .clearGateway()
+                        .clearNotices()
+                        .setMarks(BackupJobMarks.newBuilder()
+                                .setStartedAt(job.getMarks().getStartedAt())
+                                .setEndedAt(job.getMarks().getEndedAt())
+                                .setUnmeasuredMicros(job.getMarks().getUnmeasuredMicros()))
+                        .build())
+                .toList()
+                .reversed();
     }
 
     /** Makes a listed change again, if the ledger lacks it. */

@@ -1,5 +1,6 @@
 package io.minitable.control.plugin;
 
+import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.ScheduleChange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -18,6 +19,9 @@ public interface CatalogEditor {
 
     /** Lists each in the place of an earlier change of its schedule. */
     void listScheduleChanges(List<ScheduleChange> changes);
+
+    /** Replaces the list of the backups that schedules have taken. */
+    void listScheduledBackups(List<BackupJob> backups);
 
     /** The version that the next change will make. */
     long nextVersion();

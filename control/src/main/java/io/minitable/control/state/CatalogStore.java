@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
@@ -144,6 +145,11 @@ final class CatalogStore implements CatalogEditor {
     public void listScheduleChanges(List<ScheduleChange> changes) {
         edit(next -> next.clearScheduleChanges()
                 .addAllScheduleChanges(ScheduleChanges.joined(catalog.state().getScheduleChangesList(), changes)));
+    }
+
+    @Override
+    public void listScheduledBackups(List<BackupJob> backups) {
+        edit(next -> next.clearScheduledBackups().addAllScheduledBackups(backups));
     }
 
     /** Whether the command comes from a log of before 0.4, and so has to do just what it did for its writer. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes up for what controllers forgot by going back in time, from a catalog that a node remembers.
@@ -113,6 +114,10 @@ final class ForgottenHistory {
         store.listChanges(remembered.state().getChanges());
         DecidedCommits.recall(store, remembered);
         store.listScheduleChanges(remembered.state().getScheduleChangesList());
+        store.listScheduledBackups(Stream.of(own, remembered)
+                .flatMap(side -> side.state().getScheduledBackupsList().stream())
+                .distinct()
+                .toList());
     }
 
     private void reconcileRolesAndViews(Reconciler reconciler, List<Subjects.Difference> doubts) {

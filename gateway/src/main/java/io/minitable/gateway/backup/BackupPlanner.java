@@ -148,6 +148,7 @@ final class BackupPlanner {
                 .clearSettings()
                 .clearSettingsVersion()
                 .clearScheduleChanges()
+                .clearScheduledBackups()
                 .clearTables()
                 .addAllTables(tables)
                 .clearViews()

@@ -20,7 +20,6 @@ import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.Messages;
 import io.minitable.simulation.World;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -111,9 +110,6 @@ class ControllersGoBackTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a schedule expires only the backups that the controllers remember",
-            failsWith = "the forgotten backups, long after their time")
     void theBackupsThatAScheduleHasTakenSinceStillExpire() {
         cluster = new SimulatedCluster(new World(1), Map.of("controller.balance", "off"), 3, 1);
         cluster.awaitHealthy();
