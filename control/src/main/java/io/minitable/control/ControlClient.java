@@ -40,7 +40,6 @@ import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
-import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.Rename;
 import io.minitable.protocol.SampleOfTable;
@@ -113,11 +112,6 @@ public final class ControlClient {
                 .build();
     }
 
-    /** This client, for a drop or a truncation by which a temporary table takes the other's place, with its rows. */
-    public ControlClient succeededBy(long tableId) {
-        return new ControlClient(this, conditions.toBuilder().setSuccessorId(tableId), answers);
-    }
-
     /**
      * This client, but before a creation or a truncation completes, it tells the new table's id, since the name may have passed on by
      * then.
@@ -184,11 +178,6 @@ public final class ControlClient {
         tabletSplitKeys.forEach(key -> table.addTabletSplitKeys(key.toByteString()));
         shardSplitKeys.forEach(key -> table.addShardSplitKeys(key.toByteString()));
         return table.build();
-    }
-
-    /** Fails as making the tables would for want of servers or room. It changes nothing. */
-    public CompletableFuture<String> checkRoom(PlannedTables tables) {
-        return operate(OperationRequest.newBuilder().setCheckRoom(tables));
     }
 
     /** Makes all the changes of a block that has no rows, or none. */

@@ -17,9 +17,6 @@ public enum Gate {
     /** Gateways tell each other their users' ids, and what those keep in temporary tables. */
     USERS_BY_ID(7),
 
-    /** Commits that stage their rows on tablets, and take effect at one timestamp. */
-    ATOMIC_COMMITS(6),
-
     /** The catalog lists the backups that schedules have taken. */
     SCHEDULED_BACKUPS(7),
 

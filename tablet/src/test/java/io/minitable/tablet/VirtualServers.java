@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.minitable.core.Gate;
+import io.minitable.core.Build;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
@@ -82,8 +82,8 @@ final class VirtualServers {
     private final Map<String, String> settings;
     private CatalogState catalog = CatalogState.newBuilder()
             .setVersion(1)
-            .setClusterVersion(VersionState.newBuilder()
-                    .setActive(Gate.ATOMIC_COMMITS.since().number()))
+            .setClusterVersion(
+                    VersionState.newBuilder().setActive(Build.CURRENT.oldest().number()))
             .build();
     private long sequence;
 

@@ -47,6 +47,18 @@ class ControlStateTest {
     }
 
     @Test
+    void onlyABlockPutsASuccessorInPlace() throws InvalidProtocolBufferException {
+        ControlCommand.Builder swap = ControlCommand.newBuilder().setFormatVersion(ControlState.FORMAT_VERSION);
+        swap.getChangeCatalogBuilder()
+                .getChangeBuilder()
+                .setTruncateTable("docs")
+                .setSuccessorId(7);
+
+        assertThat(new ControlState().apply(swap.build()).getFailure().getMessage())
+                .contains("only by a transaction block");
+    }
+
+    @Test
     void anUpgradeListsTheClientsThatTheOldVersionNeverDid() throws Exception {
         ControlState upgraded = new ControlState();
 

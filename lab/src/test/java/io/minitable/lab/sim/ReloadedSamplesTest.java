@@ -1,9 +1,7 @@
 package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.control.ControlClient;
 import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.cluster.WatermarkReader;
 import java.time.Duration;
@@ -26,19 +24,6 @@ class ReloadedSamplesTest {
         scene.runSeconds(20);
 
         assertThat(scene.ageMillis()).as("the age during the filling").isLessThan(FRESH_MILLIS);
-    }
-
-    @Test
-    void soOnlyABlockPutsItInPlace() {
-        var scene = new SampleScene(1, Map.of(), "100%");
-        String successor = new TemporaryName(1, 1, SampleScene.TABLE).toString();
-        ControlClient reload = scene.cluster.control().meaning(scene.table());
-        scene.world.await(reload.createLike(SampleScene.TABLE, successor));
-        long successorId = scene.cluster.catalog().requireTable(successor).id();
-
-        assertThatThrownBy(
-                        () -> scene.world.await(reload.succeededBy(successorId).truncateTable(SampleScene.TABLE)))
-                .hasMessageContaining("only by a transaction block");
     }
 
     @Test

@@ -107,8 +107,7 @@ final class CommitProposer {
 
     CompletableFuture<CommitState> step(Key key, CommitStep step) {
         if (waiting.size() >= MAX_WAITING
-                || (step.hasLockTable() && !Gate.TRANSACTION_LOCKS.isOpenAt(replicas.clusterVersion()))
-                || !isOpen()) {
+                || (step.hasLockTable() && !Gate.TRANSACTION_LOCKS.isOpenAt(replicas.clusterVersion()))) {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " cannot log a commit's step just now"));
         }
@@ -128,11 +127,6 @@ final class CommitProposer {
         waiting.addLast(next);
         proposeSoon();
         return next.result();
-    }
-
-    /** A node that has lost its disk may lead before it has heard of the cluster's version. */
-    private boolean isOpen() {
-        return Gate.ATOMIC_COMMITS.isOpenAt(replicas.clusterVersion());
     }
 
     private boolean lacksRoomToHold(@Nullable CommitPart part) {
@@ -206,7 +200,7 @@ final class CommitProposer {
             }
             return;
         }
-        if (inFlight.size() >= ENTRIES_IN_FLIGHT || !isOpen()) {
+        if (inFlight.size() >= ENTRIES_IN_FLIGHT) {
             return;
         }
         setDoubtedPartsAside();

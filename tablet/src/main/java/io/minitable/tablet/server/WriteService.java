@@ -3,7 +3,6 @@ package io.minitable.tablet.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.client.Write;
-import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
@@ -165,13 +164,9 @@ public final class WriteService {
     }
 
     private CompletableFuture<WriteResponse> propose(WriteRequest request, WriteRequest screened, Replica replica) {
-        // A sender may hear of a cluster version before this server does, and then gets 53000 for a locked key.
-        WriteRequest logged = screened.getParksLockedKeys() && !Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
-                ? screened.toBuilder().clearParksLockedKeys().build()
-                : screened;
-        KnownFields.requireAllowed(logged, cluster.version());
-        long bytes = takeRoom(request, logged);
-        return replica.write(logged).thenApply(result -> {
+        KnownFields.requireAllowed(screened, cluster.version());
+        long bytes = takeRoom(request, screened);
+        return replica.write(screened).thenApply(result -> {
             pendingBytes.addAndGet(-bytes);
             return switch (result) {
                 case WriteResult.Committed committed -> {
