@@ -197,6 +197,7 @@ specification that it was built to. None of them is in this repository.
 - [Sides without objects](sides-without-objects.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [Leaving release 0.4 behind](leaving-the-fourth-release.md)
+- [Leaving release 0.5](leaving-the-fifth-release.md)
 - [Backups as the cluster's jobs](backups-as-jobs.md)
 - [Settings and certificates that change while nodes run](live-settings.md)
 - [A table's first sample, and reads of its source](the-first-watermark.md)

@@ -47,7 +47,8 @@ Both are of the kind that holds for any write: no node remembers the loss.
 
 **Nobody notices the rollback.** That is the limit for [all writes](../docs/guarantees.md#durability): the home's own keys are not listed either. The part's unlisted file stays for a week.
 
-**The one file is lost,** with the disk of the leader that dropped the part, before a sign comes.
+**Every file is lost** before a sign comes, or has expired. In 0.6 only the leader that dropped the part had one. Since 0.7 each follower writes one as it applies that entry, in bundles, and nothing waits for it (`DoubtedPartsTest`).
+That triples the bytes that an abort in doubt writes. A follower that is rebuilt from a snapshot, or has 16,384 parts yet to write, has none.
 
 ## Tests
 

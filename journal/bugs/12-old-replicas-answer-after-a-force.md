@@ -71,7 +71,10 @@ Review feared that these checks could shut out a forced tablet. Its version is 1
 **Left, with no fix.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped: see above, and the `@KnownBug` test `suchAClientIsNotServed`.
 So do servers from before a move that reach no node which knows of it. They see just what they would see had the tablet never moved, and all others failed. In both cases the writes are listed in `minitable.lost_writes` once the sides meet.
 
-**Left, by reading.** Restored servers can also miss a present one that is in reach, if no listed server is left to name it and no greeting comes in time: they have been drained or are gone, or the cluster has over nine servers and those that would greet them are away, or hear the controllers.
+**Greetings.** Review found that restored servers could miss a present one in reach: nobody greeted a drained server, and in a cluster of over nine nobody who heard the controllers greeted at all. The simulator then showed both.
+Since 0.7 every server greets its next eight, and the last 16 of those that were removed. That costs eight small calls a second and as many connections for each server, which was not measured at size.
+
+**Left, by reading.** All eight that would greet a restored server are away, or have restarted since it was drained, and no listed server is left to name a present one. Greeting every server would close the first, with a connection between every two.
 A process that is restored with its memory has a catalog, and so asks only the controllers.
 
 **Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

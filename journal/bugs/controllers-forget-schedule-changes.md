@@ -13,6 +13,9 @@ Ending a schedule also cancels its expiry.
 
 **Cost.** A version of the catalog for each change. After a change of leader, expiry waits for a silent server for up to `controller.repair_after`.
 
-**What is left.** The list needs cluster version 5, so a change that was made before `finish_upgrade` can still be forgotten. It has the last 256 ended schedules. Backups that only the forgotten history took never expire, and an independent tester (a model) showed that they hold their bases too. No fix was tried: expiry would have to list the store, where it now trusts its own records.
+**What is left.** The list needs cluster version 5, so a change that was made before `finish_upgrade` can still be forgotten. It has the last 256 ended schedules.
+
+**The forgotten backups.** Those that only the forgotten history took never expired, and an independent tester (a model) showed that they held their bases too. Since 0.7 the catalog lists the latest 1,000 that schedules have taken, and the ledger adopts those that it lacks.
+Listing the store lost: expiry would delete what it never recorded, such as another cluster's backups. The cost is a version of the catalog for each scheduled backup and drop.
 
 **Test.** `ControllersGoBackTest`, `OneHistoryTest.aScheduleThatWasEndedStaysSo` and `aKeepThatWasLengthenedStaysSo`.

@@ -14,6 +14,8 @@ A tester of that fix (a model) broke the connection of the first S3 request. The
 
 **Cost.** A few more small requests for a drop, and a listing for a backup. Release 0.4 ignores both files.
 
-**What is left.** A store that is too full for the warning is dropped from without it. Two stalled deletes of one drop could take both copies, if the dropped backup had a spare too.
+**A full store.** A drop that has no room for its warning leaves one for good once it has deleted the parts, since an earlier attempt had no room either. Deleting the parts first lost: an increment may claim them until the manifest is gone. Refusing the drop would leave the store full.
 
-**Test.** `ChainTest.aBackupOutlivesALateDeleteOfTheManifestBeforeIt` and `VerifiedUploadsTest.aDeleteWhoseConnectionBrokeMayYetLand`.
+**What is left.** The store gains room between a stalled attempt and the next, or that next one dies just before its warning. Two stalled deletes of one drop could take both copies, if the dropped backup had a spare too.
+
+**Test.** `ChainTest.aBackupOutlivesALateDeleteOfTheManifestBeforeIt`, `soItDoesIfTheStoreWasTooFullForAWarning` and `VerifiedUploadsTest.aDeleteWhoseConnectionBrokeMayYetLand`.

@@ -1,0 +1,11 @@
+# A history said that an unsampled page never existed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A lookup by URL gave no rows for 38 of 40 pages, and counts of three named pages were 0, 10 or 20.
+
+**Cause.** A history is a sample by site, and `Lookups` passed over those.
+
+**Fix.** Conditions that name the source's key are a lookup, whatever they say of `as_of`. It is refused for a key outside the sample, and is not scaled for one inside.
+
+**Test.** `TableHistoryTest.aKeyOutsideTheSampleIsRefusedAndOneInsideIsNotScaled`.
