@@ -4,6 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.Stage;
+import java.time.Duration;
 
 /** What the attempts of one commit hand on to each other: its age, and how often it has failed. On the loop only. */
 final class CommitHistory {
@@ -13,6 +14,7 @@ final class CommitHistory {
     /** The lead has long reached its limit by then. */
     private static final int MAX_OTHER_RESTARTS = 12;
 
+    private Duration lockPatience = KeyLockedException.NEVER;
     private boolean keepsLocks;
     private volatile long identity;
     private long beganAt;
@@ -28,6 +30,17 @@ final class CommitHistory {
         var history = new CommitHistory();
         history.keepsLocks = true;
         return history;
+    }
+
+    /** For a commit that fails with {@link KeyLockedException} after so long. */
+    static CommitHistory waitingAtMost(Duration lockPatience) {
+        var history = new CommitHistory();
+        history.lockPatience = lockPatience;
+        return history;
+    }
+
+    Duration lockPatience() {
+        return lockPatience;
     }
 
     /** Whether it has locked its keys before it stages their writes, and relies on those locks. */

@@ -176,6 +176,11 @@ public final class MinitableClient implements AutoCloseable {
         return new CommitAttempt(coordinator, new CommitHistory());
     }
 
+    /** The same, but it fails with {@link KeyLockedException} soon after an undecided commit has been in its way for so long. */
+    public CommitAttempt beginCommit(Duration lockPatience) {
+        return new CommitAttempt(coordinator, CommitHistory.waitingAtMost(lockPatience));
+    }
+
     /** For a gateway. Begins a commit that locks its keys as it goes. */
     public OpenCommit openCommit() {
         return new OpenCommit(coordinator);

@@ -1,13 +1,18 @@
 package io.minitable.client;
 
+import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.Stage;
 import io.minitable.rpc.Futures;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,12 +24,18 @@ import java.util.stream.Stream;
  * they were. One thread at a time may call, and futures complete on the client's own.
  */
 public final class OpenCommit implements AutoCloseable {
+    /** Up to so many tablets are locked one after another, in the order of their keys, so that two such calls cannot deadlock. */
+    private static final int MAX_TABLETS_IN_TURN = 8;
+
     private final Coordinator coordinator;
     private final CommitHistory history;
     private volatile CommitAttempt attempt;
 
     /** While its locks are lost, a time at which it still had them all. */
     private long heldUntil = Long.MAX_VALUE;
+
+    /** Until when a rival may have had a key that this attempt has taken again, and left no version there. */
+    private long tracelessUntil;
 
     OpenCommit(Coordinator coordinator) {
         this.coordinator = coordinator;
@@ -61,25 +72,62 @@ public final class OpenCommit implements AutoCloseable {
         CommitAttempt current = attempt;
         coordinator
                 .loop()
-                .submit(() -> coordinator.learnTime(writes.getFirst()).thenCompose(_ -> {
-                    StagedParts parts = current.parts();
-                    parts.noteGiven(writes.size());
-                    Stage stage =
-                            history.newStage(parts.id, coordinator.writer()).build();
-                    CompletableFuture<List<StageResult>> results =
-                            new StageDelivery(coordinator, parts, stage, writes, (_, _) -> {}).start(patience);
-                    locked.whenCompleteAsync((_, _) -> results.cancel(false), coordinator.loop());
-                    return results.thenAccept(answers -> Stream.concat(
-                                    Stream.ofNullable(parts.failure()),
-                                    answers.stream().map(StageResult::refusal))
-                            .filter(Objects::nonNull)
-                            .findFirst()
-                            .ifPresent(refusal -> {
-                                throw refusal;
-                            }));
-                }))
+                .submit(() -> {
+                    CompletableFuture<Void> turn =
+                            coordinator.learnTime(writes.getFirst()).thenRun(() -> {});
+                    for (List<TableWrite> some :
+                            patience == Patience.FOR_ALL ? inTurns(table, writes) : List.of(writes)) {
+                        turn = turn.thenCompose(_ -> locked.isDone()
+                                ? Futures.done()
+                                : stageMisses(current.parts(), some, patience, locked));
+                    }
+                    return turn;
+                })
                 .whenComplete((_, failure) -> Futures.settle(locked, null, failure));
         return locked;
+    }
+
+    private static Collection<List<TableWrite>> inTurns(Table table, List<TableWrite> writes) {
+        Routes routes = table.session().steps().routes();
+        Collection<List<TableWrite>> byTablet = writes.stream()
+                .collect(Collectors.groupingBy(
+                        each -> Optional.ofNullable(routes.find(each.write().key()))))
+                .values();
+        return byTablet.size() > MAX_TABLETS_IN_TURN
+                ? List.of(writes)
+                : byTablet.stream()
+                        .sorted(Comparator.comparing(
+                                some -> some.getFirst().write().key()))
+                        .toList();
+    }
+
+    /** @param wanted ends the wait by completing */
+    private CompletableFuture<Void> stageMisses(
+            StagedParts parts, List<TableWrite> writes, Patience patience, CompletableFuture<Void> wanted) {
+        boolean retakes = patience == Patience.FOR_DECIDED;
+        boolean mayAsk = Gate.TRANSACTION_LOCKS.isOpenAt(coordinator.writer().clusterVersion());
+        if (retakes && !mayAsk) {
+            tracelessUntil = Long.MAX_VALUE;
+        }
+        parts.noteGiven(writes.size());
+        Stage stage = history.newStage(parts.id, coordinator.writer())
+                .setRetakes(retakes && mayAsk)
+                .build();
+        CompletableFuture<List<StageResult>> results = new StageDelivery(
+                        coordinator,
+                        parts,
+                        stage,
+                        writes,
+                        (_, state) -> tracelessUntil = Math.max(tracelessUntil, state.getLastTracelessAt()))
+                .start(patience);
+        wanted.whenCompleteAsync((_, _) -> results.cancel(false), coordinator.loop());
+        return results.thenAccept(answers -> Stream.concat(
+                        Stream.ofNullable(parts.failure()), answers.stream().map(StageResult::refusal))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(refusal -> {
+                    throw refusal;
+                }));
     }
 
     /** A lock that its own row locks and writes pass. It has yet to be taken. */
@@ -96,6 +144,7 @@ public final class OpenCommit implements AutoCloseable {
     public CompletableFuture<Void> restart() {
         return coordinator.loop().submit(() -> {
             heldUntil = Math.min(heldUntil, attempt.parts().confirmedAt());
+            tracelessUntil = 0;
             MinitableException verdict = attempt.giveUpLocks();
             attempt = new CommitAttempt(coordinator, history);
             return verdict instanceof RestartCommitException ? Futures.done() : CompletableFuture.failedFuture(verdict);
@@ -105,12 +154,11 @@ public final class OpenCommit implements AutoCloseable {
     /**
      * Says whether it may go on, now that it has its keys again.
      *
-     * @param mustHaveBeenAlone whether no other commit may have taken effect on their tablets meanwhile. One can lock a key without
-     *     leaving a version there.
+     * @param mustHaveBeenAlone whether no other writer may have had one of them meanwhile, even without leaving a version there
      */
     public CompletableFuture<Boolean> finishRetaking(boolean mustHaveBeenAlone) {
         return coordinator.loop().submit(() -> {
-            boolean mayGoOn = !mustHaveBeenAlone || attempt.parts().lastOtherCommitAt() <= heldUntil;
+            boolean mayGoOn = !mustHaveBeenAlone || tracelessUntil <= heldUntil;
             heldUntil = mayGoOn ? Long.MAX_VALUE : heldUntil;
             return CompletableFuture.completedFuture(mayGoOn);
         });

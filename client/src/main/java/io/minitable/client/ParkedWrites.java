@@ -53,15 +53,26 @@ final class ParkedWrites {
         void add(PendingWrite write) {
             waiting.add(write);
             if (released.remove(write.number)) {
+                giveUpIfImpatient(write);
                 return;
             }
             write.parkedNanos = loop.nanoTime();
+            if (write.lockPatience.compareTo(timeout) < 0) {
+                loop.schedule(write.lockPatience, () -> giveUpIfImpatient(write));
+            }
             write.result.whenComplete((_, _) -> {
                 waiting.remove(write);
                 released.remove(write.number);
                 loop.execute(this::advance);
             });
             write.chainTurn.thenRunAsync(this::advance, loop);
+        }
+
+        /** One that has been queued again must first have its answer. */
+        private void giveUpIfImpatient(PendingWrite write) {
+            if (loop.nanoTime() - write.parkedNanos >= write.lockPatience.toNanos() && waiting.remove(write)) {
+                loop.execute(() -> write.result.completeExceptionally(new KeyLockedException(key)));
+            }
         }
 
         void advance() {

@@ -3,6 +3,7 @@ package io.minitable.client;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.WriteRequest.Order;
 import io.minitable.rpc.Futures;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ final class PendingWrite {
 
     /** When it first had to wait for a lock. */
     long parkedNanos;
+
+    Duration lockPatience = KeyLockedException.NEVER;
 
     /** For a parked copy: completes once the write ahead of it in its chain lets it go. */
     CompletableFuture<Void> chainTurn = NO_WAIT;
@@ -92,6 +95,7 @@ final class PendingWrite {
         var copy = new PendingWrite(write, deadline, deadlineNanos, null, result);
         copy.number = number;
         copy.parkedNanos = parkedNanos;
+        copy.lockPatience = lockPatience;
         if (ahead != null) {
             CompletableFuture<Void> turn = new CompletableFuture<>();
             copy.chainTurn = turn;

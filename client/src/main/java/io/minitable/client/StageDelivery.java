@@ -1,6 +1,7 @@
 package io.minitable.client;
 
 import io.minitable.core.Gate;
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitId;
@@ -40,6 +41,7 @@ final class StageDelivery {
     private final Stage stage;
     private final List<TableWrite> writes;
     private final Listener listener;
+    private final long startNanos;
     private final List<StageResult> results;
     private final CompletableFuture<List<StageResult>> done = new CompletableFuture<>();
     /** Those that have met a lock, by their first write. */
@@ -74,6 +76,7 @@ final class StageDelivery {
         this.stage = stage;
         this.writes = writes;
         this.listener = listener;
+        this.startNanos = coordinator.loop().nanoTime();
         this.results = new ArrayList<>(Collections.nCopies(writes.size(), StageResult.MISSED));
         this.unanswered = writes.size();
     }
@@ -322,7 +325,7 @@ final class StageDelivery {
 
     private void meetLocks(Request request, List<LockedKey> locks) {
         for (LockedKey lock : locks) {
-            if (!mayWaitFor(lock)) {
+            if (!isBeingDiscarded(lock) && !mayWaitFor(lock)) {
                 done.completeExceptionally(
                         RestartCommitException.olderRival(writes.get(request.indexes.get(lock.getIndex()))));
                 return;
@@ -336,17 +339,23 @@ final class StageDelivery {
                             () -> route(newRequest(request.table, request.indexes, request.lockWait)));
             return;
         }
+        Key contested = write(request.indexes.get(locks.getFirst().getIndex())).key();
+        if (coordinator.loop().nanoTime() - startNanos > parts.lockPatience().toNanos()
+                && !locks.stream().allMatch(LockedKey::getDecided)) {
+            done.completeExceptionally(new KeyLockedException(contested));
+            return;
+        }
         Backoff wait =
                 request.lockWait == null ? new Backoff(coordinator.loop(), coordinator.timeout()) : request.lockWait;
         if (!wait.retry(() -> route(newRequest(request.table, request.indexes, wait)), LONGEST_LOCK_PAUSE)) {
-            done.completeExceptionally(Refusals.lockedTooLong(
-                    write(request.indexes.get(locks.getFirst().getIndex())).key()));
+            done.completeExceptionally(Refusals.lockedTooLong(contested));
         }
     }
 
     /** Whether the lock is left of an earlier attempt. Discarding that takes as long as it has rows, and ends if the tablet goes on answering. */
     private boolean isBeingDiscarded(LockedKey lock) {
-        return lock.getDecided() && lock.getCommit().getHigh() == parts.id.getHigh();
+        return (lock.getDecided() || patience != Patience.BY_AGE)
+                && lock.getCommit().getHigh() == parts.id.getHigh();
     }
 
     /** The attempts of one commit share the high half of their ids, so one waits for what is left of the last. */

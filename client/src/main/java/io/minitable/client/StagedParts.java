@@ -65,7 +65,6 @@ final class StagedParts {
     /** By whatever waits, the commits that were in its way when it last asked. */
     private final Map<Object, List<CommitId>> rivals = new LinkedHashMap<>();
 
-    private long lastOtherCommitAt;
     private long renewalCount;
     private Tally tally = Tally.NONE;
     private long writesGiven;
@@ -201,8 +200,7 @@ final class StagedParts {
             renewals = coordinator.loop().every(RENEWAL_INTERVAL, this::renewAtEachServer);
             coordinator.locking().add(this);
         }
-        lastOtherCommitAt =
-                Math.max(lastOtherCommitAt, state.getLastCommitAt() == 0 ? Long.MAX_VALUE : state.getLastCommitAt());
+
         return checkLocks(part, List.of(state)) ? part : null;
     }
 
@@ -238,9 +236,8 @@ final class StagedParts {
         return parts.values().stream().mapToLong(part -> part.confirmedAt).max().orElse(0);
     }
 
-    /** When another commit last took effect on one of its tablets, at the latest. */
-    long lastOtherCommitAt() {
-        return lastOtherCommitAt;
+    Duration lockPatience() {
+        return history.lockPatience();
     }
 
     /** Drops its parts in other tables. They must have only locks. */

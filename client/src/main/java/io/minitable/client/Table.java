@@ -109,17 +109,22 @@ public final class Table {
      * same if it has given no write yet. Otherwise the writes that are left fail with it.
      */
     public Table interruptedBy(Runnable newCheck) {
-        return new Table(this, new Giver(giver.caller(), giver.deadline(), newCheck));
+        return new Table(this, new Giver(giver.caller(), giver.deadline(), newCheck, giver.lockPatience()));
     }
 
     /** This table, but its writes carry these deadlines. */
     public Table writingBy(WriteDeadline newDeadline) {
-        return new Table(this, new Giver(giver.caller(), newDeadline, giver.check()));
+        return new Table(this, new Giver(giver.caller(), newDeadline, giver.check(), giver.lockPatience()));
     }
 
     /** This table, for a caller that does not keep to one thread. */
     public Table calledBy(Caller caller) {
-        return new Table(this, new Giver(() -> caller, giver.deadline(), giver.check()));
+        return new Table(this, new Giver(() -> caller, giver.deadline(), giver.check(), giver.lockPatience()));
+    }
+
+    /** For gateways: this table, but a write outside a chain that has waited so long for a lock fails with {@link KeyLockedException}. */
+    public Table waitingForLocks(Duration lockPatience) {
+        return new Table(this, new Giver(giver.caller(), giver.deadline(), giver.check(), lockPatience));
     }
 
     public String name() {

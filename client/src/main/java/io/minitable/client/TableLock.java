@@ -39,6 +39,7 @@ public final class TableLock {
     private final CompletableFuture<Void> taken = new CompletableFuture<>();
     private @Nullable StagedParts parts;
     private boolean isHeld;
+    private boolean onlyBars;
     private volatile long takenAt;
 
     TableLock(Coordinator coordinator, CommitHistory history, Table table) {
@@ -78,13 +79,23 @@ public final class TableLock {
                         coordinator.writer().saw(takenAt);
                         if (Gate.TRANSACTION_LOCKS.isOpenAt(coordinator.writer().clusterVersion())) {
                             // Of two that want the table, the one that has its first tablet gets all.
-                            ask(own, KeyRange.only(Key.EMPTY), 0, new Backoff(coordinator.loop(), PATIENCE));
+                            ask(
+                                    own,
+                                    onlyBars ? KeyRange.ALL : KeyRange.only(Key.EMPTY),
+                                    0,
+                                    new Backoff(coordinator.loop(), PATIENCE));
                         } else {
                             Futures.complete(taken);
                         }
                     });
         });
         return taken;
+    }
+
+    /** As {@link #take}, but it completes as soon as new writers are kept out, and leaves those that are there. */
+    public CompletableFuture<Void> bar() {
+        coordinator.loop().execute(() -> onlyBars = true);
+        return take();
     }
 
     /** A writer may move on to a tablet that was found free, so it is taken only if all are free after all have been asked. */
@@ -108,6 +119,10 @@ public final class TableLock {
             states.stream()
                     .filter(state -> state.getPartMadeAt() != 0)
                     .forEach(state -> own.addTableLock(table, state));
+            if (onlyBars) {
+                Futures.complete(taken);
+                return;
+            }
             int done = passes + (keys.equals(KeyRange.ALL) ? 1 : 0);
             List<CommitState> busy =
                     states.stream().filter(CommitState::hasRival).toList();

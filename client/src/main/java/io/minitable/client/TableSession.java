@@ -130,6 +130,7 @@ final class TableSession {
         PendingWrite pending = new PendingWrite(write, giver.deadline(), nowNanos + timeout.toNanos(), null);
         Caller caller = giver.caller().get();
         pending.isAwaited = caller.givesPromptly(nowNanos);
+        pending.lockPatience = giver.lockPatience();
         admitted.add(pending);
         // The caller gets a future of its own, so that cancelling it cannot free the room of a write still on its way.
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
@@ -143,7 +144,7 @@ final class TableSession {
 
     /** For a table that is given no terms. Each thread is a caller. */
     Giver plainGiver() {
-        return new Giver(writer::callingThread, WriteDeadline.NONE, () -> {});
+        return new Giver(writer::callingThread, WriteDeadline.NONE, () -> {}, KeyLockedException.NEVER);
     }
 
     List<CompletableFuture<WriteResult>> writeChain(

@@ -2,6 +2,7 @@ package io.minitable.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
@@ -33,6 +34,11 @@ class LostLocksTest {
             INSERT INTO t VALUES (9, 0); INSERT INTO t SELECT 3, count(*) FROM t; DELETE FROM t WHERE id = 9 \
                 / BEGIN; INSERT INTO t VALUES (9, 0); INSERT INTO t SELECT 4, count(*) FROM t; DELETE FROM t WHERE id = 9; COMMIT \
                 / 40001 / 1|10 2|20 4|3
+            INSERT INTO t VALUES (9, 0); INSERT INTO t SELECT 3, count(*) FROM t; DELETE FROM t WHERE id = 9 \
+                / INSERT INTO t VALUES (9, 0) & INSERT INTO t SELECT 4, count(*) FROM t & DELETE FROM t WHERE id = 9 \
+                / 40001 / 1|10 2|20 4|3
+            INSERT INTO t SELECT 3, count(*) FROM t; SELECT * FROM t \
+                / BEGIN; INSERT INTO t VALUES (8, 0), (9, 0); COMMIT & DELETE FROM t WHERE id = 9 / 0 / 1|10 2|20 3|2 8|0
             ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT * FROM old; DROP TABLE old \
                 / INSERT INTO t VALUES (3, 30) / 40001 / 1|10 2|20 3|30
             """)
@@ -46,7 +52,9 @@ class LostLocksTest {
             block.run("BEGIN; " + own);
             cluster.pause(gateway);
             try {
-                other.run(rivals);
+                for (String sent : Splitter.on('&').split(rivals)) {
+                    other.run(sent);
+                }
             } finally {
                 cluster.resume(gateway);
             }

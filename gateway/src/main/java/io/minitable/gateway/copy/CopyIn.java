@@ -23,6 +23,7 @@ import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Output;
 import io.minitable.gateway.write.NewRows;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import io.minitable.types.value.PgType;
@@ -54,6 +55,7 @@ public final class CopyIn {
 
     private final StatementContext context;
     private final CopyOptions options;
+    private final Name name;
     private final Table.Stored table;
     private final List<String> names;
     private final List<Integer> positions;
@@ -70,17 +72,11 @@ public final class CopyIn {
         context.session().transaction().requireIsolationKept("COPY", () -> false);
         this.context = context;
         this.options = CopyOptions.of(copy.options());
-        // Once its rows have come, a COPY cannot start again with a newer catalog.
-        Catalog newest = context.newestCatalog();
-        context.held().requireSameTables(newest);
-        Catalog.Table current = newest.requireTable(context.tableInCatalog(requireNonNull(copy.table())))
-                .requireNoHistory();
-        if (!context.session().owns(current)) {
-            context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
-        }
+        this.name = requireNonNull(copy.table());
+        Catalog.Table current = writableTable();
         TableSchema schema = current.schema();
         List<Column> columns = schema.columns();
-        this.table = new Table.Stored(copy.table().name(), current.id(), schema);
+        this.table = new Table.Stored(name.name(), current.id(), schema);
         this.names = copy.columns().isEmpty() ? usualColumns(schema) : copy.columns();
         this.positions = names.stream().map(schema::positionOf).toList();
         this.namedCells = schema.cellsOf(positions::contains);
@@ -140,9 +136,43 @@ public final class CopyIn {
         output.flush();
         try (NewRows rows = new NewRows(context, table)) {
             readAll(reader, binary ? Formats.BINARY : Formats.TEXT, rows);
-            TableSchema now = context.definitionOf(table.id(), table.name()).schema();
-            return hasLostOnlyDefaults(now) ? writeWithDefaultsOf(now, rows) : rows.write();
+            return write(rows);
         }
+    }
+
+    /** If another table with the same columns has taken the name meanwhile, as by a TRUNCATE, the COPY counts as made after that. */
+    private long write(NewRows rows) {
+        for (Table.Stored target = table; ; ) {
+            try {
+                TableSchema now =
+                        context.definitionOf(target.id(), target.name()).schema();
+                return target.id() == table.id() && hasLostOnlyDefaults(now)
+                        ? writeWithDefaultsOf(now, rows)
+                        : rows.writeTo(target);
+            } catch (MinitableException failure) {
+                if (!failure.is(SqlState.UNDEFINED_TABLE) || !rows.canBeWrittenAgain()) {
+                    throw failure;
+                }
+                Catalog.Table successor = writableTable();
+                if (successor.id() == target.id()
+                        || !successor.schema().columns().equals(table.schema().columns())) {
+                    throw failure;
+                }
+                target = new Table.Stored(table.name(), successor.id(), successor.schema());
+            }
+        }
+    }
+
+    /** The one that has the name by the newest catalog. */
+    private Catalog.Table writableTable() {
+        Catalog newest = context.newestCatalog();
+        context.held().requireSameTables(newest);
+        Catalog.Table current =
+                newest.requireTable(context.tableInCatalog(name)).requireNoHistory();
+        if (!context.session().owns(current)) {
+            context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
+        }
+        return current;
     }
 
     /** Whether a column that gave the rows its default has been dropped, and none that the COPY names. */
@@ -254,7 +284,7 @@ public final class CopyIn {
         List<byte @Nullable []> header = options.header() == CopyOptions.Header.ABSENT ? null : reader.next();
         if (header != null && options.header() == CopyOptions.Header.MUST_MATCH) {
             List<String> found = header.stream()
-                    .map(name -> name == null ? "" : Utf8.decode(name))
+                    .map(field -> field == null ? "" : Utf8.decode(field))
                     .toList();
             if (!found.equals(names)) {
                 throw CopyOptions.BAD_FORMAT.error("the header does not name the columns " + String.join(", ", names));

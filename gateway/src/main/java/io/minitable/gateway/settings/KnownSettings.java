@@ -41,6 +41,7 @@ public final class KnownSettings {
     static final String ALLOW_LARGE_SCANS = "minitable.allow_large_scans";
     static final String TIME_ZONE = "TimeZone";
     static final String STATEMENT_TIMEOUT = "statement_timeout";
+    static final String LOCK_TIMEOUT = "lock_timeout";
     static final String IDLE_TIMEOUT = "idle_in_transaction_session_timeout";
 
     /** A transaction's mode starts as the setting of the same name with this before it. */
@@ -130,7 +131,7 @@ public final class KnownSettings {
             // A dump of PostgreSQL 17 or later turns it off.
             Setting.oneOf("transaction_timeout", "0"),
             // Tools set the rest out of habit. No value of theirs could change an answer here.
-            Setting.duration("lock_timeout", "0"),
+            Setting.duration(LOCK_TIMEOUT, "0"),
             Setting.flag("jit", "off"),
             Setting.flag("row_security", "on"),
             Setting.flag("check_function_bodies", "on"),

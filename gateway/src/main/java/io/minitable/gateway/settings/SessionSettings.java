@@ -276,6 +276,11 @@ public final class SessionSettings {
         return chosen ? statementTimeout() : Duration.ZERO;
     }
 
+    /** Zero for no limit. */
+    public Duration lockTimeout() {
+        return Durations.parse(get(KnownSettings.LOCK_TIMEOUT));
+    }
+
     public Duration idleTimeout() {
         return parsed().idleTimeout();
     }

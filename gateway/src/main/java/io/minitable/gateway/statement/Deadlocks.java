@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * Finds the transactions that wait for each other's locks, on this gateway and on the others. Of each such cycle the youngest gives way.
@@ -58,26 +59,36 @@ public final class Deadlocks {
         return remote;
     }
 
-    Watch watch(long transactionId) {
+    /** @param transactionId is known only once its first request has left */
+    Watch watch(LongSupplier transactionId) {
         return new Watch(transactionId);
     }
 
     /** One wait of one transaction. */
     final class Watch {
-        private final long id;
+        private final LongSupplier transactionId;
         private final long startNanos = System.nanoTime();
 
         /** Since when it has been waiting for each rival that no gateway lists. */
         private final Map<Long, Long> unlistedNanos = new HashMap<>();
 
-        private Watch(long id) {
-            this.id = id;
+        private boolean hasRival;
+
+        private Watch(LongSupplier transactionId) {
+            this.transactionId = transactionId;
+        }
+
+        /** Whether another's lock was in its way when {@link #mustGiveWay} last looked. */
+        boolean hasRival() {
+            return hasRival;
         }
 
         boolean mustGiveWay(Cancellation cancellation) {
             Map<Long, LockWait> waits = new HashMap<>();
             cancellation.await(client.lockWaits()).getWaitsList().forEach(wait -> waits.put(wait.getId(), wait));
+            long id = transactionId.getAsLong();
             LockWait own = waits.get(id);
+            hasRival = own != null && own.getRivalsCount() > 0;
             if (own == null) {
                 return false;
             }

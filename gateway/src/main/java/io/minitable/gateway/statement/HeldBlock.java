@@ -228,6 +228,8 @@ public final class HeldBlock implements AutoCloseable {
         byTableId.forEach(
                 (id, written) -> written.rows().rollBackTo(mark.bytesByTableId().getOrDefault(id, 0L)));
         locks.keepFirstTables(mark.tableLocks());
+        // The statements that are undone have shown their rows, whose versions are now forgotten.
+        locks.noteRead();
         if (locked().isEmpty()) {
             locks.releaseRows();
         }

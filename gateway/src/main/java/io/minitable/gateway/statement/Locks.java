@@ -29,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Locks implements AutoCloseable {
     private static final SqlState DEADLOCK = new SqlState("40P01");
+    private static final SqlState LOCK_NOT_AVAILABLE = new SqlState("55P03");
     private static final int BATCHES_IN_FLIGHT = 3;
     private static final Duration FIRST_CHECK = Duration.ofMillis(10);
     private static final Duration LONGEST_CHECK = Duration.ofMillis(250);
+
+    /** A table's new writers are not kept out while the one who bars them waits longer for somebody else. */
+    private static final Duration LONGEST_BARRED_WAIT = Duration.ofMillis(200);
 
     /** For so long it goes on giving way to others, and asking for the same locks again. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -51,6 +55,10 @@ public final class Locks implements AutoCloseable {
     private final HeldBlock block;
     private final List<TableLock> tables = new ArrayList<>();
     private @Nullable OpenCommit commit;
+    private @Nullable TableLock bar;
+
+    /** Whether its table locks stand for what it has read. */
+    private boolean guardsReads;
 
     /** Whether it has read what it has not locked, after its first lock. Unchanged rows then no longer show that it was alone. */
     private boolean hasReadBehindLock;
@@ -111,7 +119,7 @@ public final class Locks implements AutoCloseable {
      * TableLock#take go on without} the lock.
      */
     public void lockTable(StatementContext context, Catalog.Table table) {
-        if (tables.stream().anyMatch(lock -> lock.tableId() == table.id())) {
+        if (hasTable(table.id())) {
             return;
         }
         takeInTurn(context, () -> {
@@ -125,6 +133,33 @@ public final class Locks implements AutoCloseable {
                 throw failure;
             }
         });
+    }
+
+    boolean hasTable(long tableId) {
+        return tables.stream().anyMatch(lock -> lock.tableId() == tableId);
+    }
+
+    /** As {@link #lockTable}, but the transaction commits only if it has kept the lock. */
+    void lockTableToRead(StatementContext context, Catalog.Table table) {
+        guardsReads = true;
+        lockTable(context, table);
+    }
+
+    /** Keeps out the writers that have no row locked in the table yet, until {@link #liftBar}. It waits for nobody, and promises nothing. */
+    public void barNewWriters(StatementContext context, Catalog.Table table) {
+        if (bar == null && !hasTable(table.id())) {
+            TableLock lock =
+                    commit(context).tableLock(context.services().client().table(table));
+            bar = lock;
+            context.cancellation().await(lock.bar());
+        }
+    }
+
+    public void liftBar() {
+        if (bar != null) {
+            bar.release();
+            bar = null;
+        }
     }
 
     public int tableCount() {
@@ -161,8 +196,8 @@ public final class Locks implements AutoCloseable {
 
     private void await(StatementContext context, CompletableFuture<Void> locked) {
         try {
-            Deadlocks.Watch watch =
-                    context.services().deadlocks().watch(commit(context).id());
+            Deadlocks.Watch watch = context.services().deadlocks().watch(commit(context)::id);
+            long startNanos = System.nanoTime();
             for (Duration pause = FIRST_CHECK;
                     !context.cancellation().awaitAny(List.of(locked), pause);
                     pause = Comparators.min(pause.multipliedBy(2), LONGEST_CHECK)) {
@@ -170,10 +205,23 @@ public final class Locks implements AutoCloseable {
                 if (watch.mustGiveWay(context.cancellation()) && !locked.isDone()) {
                     throw new MustGiveWay();
                 }
+                if (watch.hasRival()) {
+                    noteWait(context, Duration.ofNanos(System.nanoTime() - startNanos));
+                }
             }
             context.cancellation().await(locked);
         } finally {
             locked.cancel(false);
+        }
+    }
+
+    private void noteWait(StatementContext context, Duration waited) {
+        Duration limit = context.session().settings().lockTimeout();
+        if (limit.isPositive() && waited.compareTo(limit) >= 0) {
+            throw LOCK_NOT_AVAILABLE.error("canceling statement due to lock timeout");
+        }
+        if (waited.compareTo(LONGEST_BARRED_WAIT) >= 0) {
+            liftBar();
         }
     }
 
@@ -221,6 +269,7 @@ public final class Locks implements AutoCloseable {
     void releaseRows() {
         if (commit != null) {
             commit.releaseRows();
+            hasReadBehindLock &= !tables.isEmpty();
             areRowsLost = false;
             hasGivenWay = false;
         }
@@ -243,11 +292,15 @@ public final class Locks implements AutoCloseable {
         if (!block.dropRowsOfEndedTables() && !hasReadBehindLock) {
             return OptionalLong.empty();
         }
-        List<OptionalLong> intactAt = context.cancellation()
-                .await(Futures.all(tables.stream().map(TableLock::confirm).toList()));
+        List<OptionalLong> intactAt = confirmTables(context);
         return intactAt.stream().allMatch(OptionalLong::isPresent)
                 ? intactAt.stream().mapToLong(OptionalLong::getAsLong).max()
                 : tables.stream().mapToLong(TableLock::takenAt).min();
+    }
+
+    private List<OptionalLong> confirmTables(StatementContext context) {
+        return context.cancellation()
+                .await(Futures.all(tables.stream().map(TableLock::confirm).toList()));
     }
 
     /** The attempt that has its row locks, and is to commit. Ask again only after that one has asked for a restart. */
@@ -257,11 +310,17 @@ public final class Locks implements AutoCloseable {
         }
         hasTriedToCommit = true;
         takeInTurn(context, () -> {});
+        if (guardsReads && !confirmTables(context).stream().allMatch(OptionalLong::isPresent)) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "could not keep other writers out of a table that the transaction has read",
+                    "Nothing was written. Try again.");
+        }
         return commit(context).attemptOn(block.lockedTableIds());
     }
 
     @Override
     public void close() {
+        liftBar();
         keepFirstTables(0);
         if (commit != null) {
             commit.close();

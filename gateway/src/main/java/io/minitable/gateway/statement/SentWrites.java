@@ -1,6 +1,7 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.client.Caller;
+import io.minitable.client.KeyLockedException;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.client.WriteDeadline;
@@ -177,6 +178,7 @@ public final class SentWrites {
             List<CompletableFuture<WriteResult>> fences = batch.table()
                     .interruptedBy(cancellation::check)
                     .writingBy(WriteDeadline.NONE)
+                    .waitingForLocks(KeyLockedException.NEVER)
                     .writeAll(IntStream.range(0, batch.keys().size())
                             .filter(index -> mayYetApply(batch.results().get(index)))
                             .mapToObj(index ->

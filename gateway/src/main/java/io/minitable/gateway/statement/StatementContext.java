@@ -363,6 +363,7 @@ public final class StatementContext {
     public BlockSnapshot pin(BoundQuery query) {
         ownRows = OwnRows.of(this, query.relation(), session.settings().reads(), OwnRows.Purpose.PARTS);
         Relation seen = ownRows.applyTo(query).relation();
+        SerializableReads.lock(this, seen, session.settings().reads());
         ownSnapshot = readsStoredTable(seen) ? services.queries().pin(seen, queryContext()) : new BlockSnapshot();
         ownPin = Objects.requireNonNullElseGet(session.transaction().pin(), WatermarkPin::new);
         return ownSnapshot;
@@ -427,11 +428,7 @@ public final class StatementContext {
         if (!readsStoredTable(query)) {
             return services.queries().open(query, queryContext(reads));
         }
-        if (!held().isEmpty() && session.transaction().isSerializable()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "at the isolation level SERIALIZABLE, a table cannot be read after a write",
-                    "Nothing was written. Put a COMMIT between them, or use READ COMMITTED.");
-        }
+        SerializableReads.lock(this, query.relation(), reads);
         held().locks().noteRead();
         QueryStart start = QueryStart.of(query.relation(), catalog, namespace.startOfViews());
         services.awaitStart(start.micros(), cancellation);

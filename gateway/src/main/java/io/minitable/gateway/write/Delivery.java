@@ -3,6 +3,7 @@ package io.minitable.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import io.minitable.client.KeyLockedException;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>They are <em>held</em>, under their keys' locks, if the transaction has or may have other statements, or the statement has been
- *       {@link Overtaken} before.
+ *       {@link Overtaken} before, or has met a lock that stays.
  *   <li>Otherwise they are <em>committed</em> at once, straight from the statement's spool.
  *   <li>They go <em>row by row</em> if there is only one, for which that is the same, or if the session has no atomic commits.
  * </ul>
@@ -101,18 +102,36 @@ final class Delivery {
     void write(Spool changes, Sender.Revision revision, boolean repeatsKeys) {
         boolean mustTry = isAtomic && returning != null && returning.mayFail();
         // Holding folds the changes to one key, and tells which rows RETURNING will really be computed from.
-        if (isHeld || (isAtomic && repeatsKeys) || (mustTry && revision.equals(Sender.Revision.DROP))) {
+        if (isHeld
+                || (isAtomic && repeatsKeys)
+                || (mustTry && revision.equals(Sender.Revision.DROP))
+                || !tryWithoutLocks(changes, revision, mustTry)) {
             hold(changes, revision, this::report);
             finishHeld();
-            return;
         }
+    }
+
+    /** False, with nothing written, if a rival's lock has stayed in the way. */
+    private boolean tryWithoutLocks(Spool changes, Sender.Revision revision, boolean mustTry) {
         if (mustTry) {
             requireNonNull(returning).tryOn(changes.reader());
         }
-        if (isAtomic && changes.count() > 1) {
-            commit(changes, revision instanceof RowChanges ? Overtaken.START_OVER : revision);
-        } else {
-            long _ = Sender.send(context, table, changes, isAtomic ? racing(revision) : revision, this::report);
+        try {
+            if (!isAtomic) {
+                long _ = Sender.send(context, table, changes, revision, this::report);
+            } else if (changes.count() > 1) {
+                commit(changes, revision instanceof RowChanges ? Overtaken.START_OVER : revision);
+            } else {
+                long _ = Sender.send(
+                        context,
+                        table.waitingForLocks(LoneCommit.LOCK_PATIENCE),
+                        changes.reader(),
+                        racing(revision),
+                        this::report);
+            }
+            return true;
+        } catch (KeyLockedException _) {
+            return false;
         }
     }
 

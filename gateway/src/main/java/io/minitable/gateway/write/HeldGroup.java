@@ -2,6 +2,7 @@ package io.minitable.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.client.KeyLockedException;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
@@ -96,7 +97,7 @@ final class HeldGroup extends WriteGroup {
                                                     : 0));
                         }
                         return true;
-                    } catch (Overtaken _) {
+                    } catch (Overtaken | KeyLockedException _) {
                         return false;
                     }
                 });

@@ -5,6 +5,7 @@ import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.cluster.CommitHome;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * it is as if they had been computed at that moment.
  */
 final class LoneCommit implements AutoCloseable {
+    /** After so long, changes that have no locks stop waiting for a rival's, and go on to lock their keys. That wait holds no room, and can be cancelled. */
+    static final Duration LOCK_PATIENCE = Duration.ofMillis(100);
+
     private final StatementContext context;
     private SeenKeys missed;
     private long missCount;
@@ -31,7 +35,7 @@ final class LoneCommit implements AutoCloseable {
     }
 
     /**
-     * Returns the commit timestamp.
+     * Returns the commit timestamp. It may fail with {@link KeyLockedException}.
      *
      * @param onMiss ends the commit by throwing. Otherwise the change is left out
      */
@@ -48,7 +52,7 @@ final class LoneCommit implements AutoCloseable {
         missed.close();
         missed = noKeys();
         missCount = 0;
-        attempt = attempt == null ? context.services().client().beginCommit() : attempt.next();
+        attempt = attempt == null ? context.services().client().beginCommit(LOCK_PATIENCE) : attempt.next();
         return attempt;
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.gateway.write;
 
 import com.google.protobuf.ByteString;
+import io.minitable.client.KeyLockedException;
 import io.minitable.client.Row;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
@@ -123,7 +124,8 @@ public final class LoneWrite {
                 .send(
                         source,
                         List.of(wanted.write()),
-                        _ -> source.tryWrite(wanted.write()).stream().toList())
+                        _ -> source.waitingForLocks(LoneCommit.LOCK_PATIENCE).tryWrite(wanted.write()).stream()
+                                .toList())
                 .stream()
                 .findFirst();
     }
@@ -135,7 +137,7 @@ public final class LoneWrite {
 
     /**
      * Waits for the outcome, and gives the command tag. If there is none, the statement has written nothing, and running it
-     * in the ordinary way will name the duplicate key, read the newer row or find the altered or truncated table.
+     * in the ordinary way will name the duplicate key, read the newer row, wait for a lock or find the altered or truncated table.
      */
     Optional<String> awaitTag(StatementContext context, Change sent, CompletableFuture<WriteResult> outcome) {
         try {
@@ -145,7 +147,7 @@ public final class LoneWrite {
                     ? Optional.empty()
                     : Optional.of(tag(outcomes.written().size()));
         } catch (MinitableException refusal) {
-            if (isOutdatedBy(refusal)) {
+            if (isOutdatedBy(refusal) || refusal instanceof KeyLockedException) {
                 return Optional.empty();
             }
             throw refusal;

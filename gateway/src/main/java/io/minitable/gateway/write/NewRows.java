@@ -9,6 +9,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.gateway.statement.Transaction;
 import io.minitable.protocol.Mutation;
 import io.minitable.rpc.cluster.CommitHome;
 import io.minitable.sql.generated.GeneratedColumns;
@@ -30,6 +31,7 @@ public final class NewRows implements AutoCloseable {
     private final SeenKeys keys;
     private final Mutation.Kind kind;
     private boolean repeatsKey;
+    private boolean isSpent;
     private long count;
 
     public NewRows(StatementContext context, Table.Stored table) {
@@ -60,6 +62,7 @@ public final class NewRows implements AutoCloseable {
 
     /** Gives the rows back, in place of writing them. */
     public void takeBack(Consumer<List<@Nullable Object>> sink) {
+        isSpent = true;
         for (List<Change> batch = spool.takeBatch(); !batch.isEmpty(); batch = spool.takeBatch()) {
             context.cancellation().check();
             batch.forEach(change -> sink.accept(
@@ -78,8 +81,12 @@ public final class NewRows implements AutoCloseable {
             spool.interleave();
         }
         var delivery = new Delivery(context, made, null, false);
-        write(delivery);
-        return delivery.rowCount();
+        try {
+            write(delivery);
+            return delivery.rowCount();
+        } finally {
+            isSpent = delivery.rowCount() > 0;
+        }
     }
 
     /** The same, as one commit that the home decides. The table must be empty, and the keys distinct. */
@@ -95,6 +102,12 @@ public final class NewRows implements AutoCloseable {
                     },
                     home);
         }
+    }
+
+    /** Whether a write that has failed has left all the rows here, and none in a table. */
+    public boolean canBeWrittenAgain() {
+        Transaction transaction = context.session().transaction();
+        return transaction.commitsAtomically() && !transaction.hasWritten() && !isSpent;
     }
 
     public long count() {

@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -79,15 +78,14 @@ final class SpooledRows implements HeldRows {
             return;
         }
         Table source = context.source(table);
-        try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
-            context.cancellation().obtain(claim, changes.get().heapBytes(1));
+        try (Spool wanted = keysOf(context, changes.get())) {
             if (hasRivals) {
-                locks.lockRows(context, source, taker -> forUnlockedKeys(changes.get(), taker));
+                locks.lockRows(
+                        context, source, taker -> wanted.reader().forEach(batch -> taker.accept(stillUnlocked(batch))));
                 context.requireUnchanged(table);
             }
-            forUnlockedKeys(
-                    changes.get(),
-                    unlocked -> readSize.readAll(context, source, unlocked, (keys, rows) -> {
+            wanted.reader()
+                    .forEach(batch -> readSize.readAll(context, source, stillUnlocked(batch), (keys, rows) -> {
                         for (int i = 0; i < keys.size(); i++) {
                             log.append(new Entry(keys.get(i), NetChanges.versionOf(rows.get(i)), null));
                         }
@@ -95,14 +93,28 @@ final class SpooledRows implements HeldRows {
         }
     }
 
-    private void forUnlockedKeys(Batches changes, Consumer<List<Key>> taker) {
+    /** Apart from their rows, so that a wait for their locks holds no memory that the rival's commit needs. */
+    private Spool keysOf(StatementContext context, Batches changes) {
         var hasLock = new AtomicBoolean(log.length() > 0);
-        changes.forEach(batch -> taker.accept(batch.stream()
-                .filter(change -> !hasLock.getAndSet(true) || !hasFreshKey(change))
+        Spool keys = Spool.of(context);
+        try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
+            context.cancellation().obtain(claim, changes.heapBytes(1));
+            changes.forEach(batch -> batch.stream()
+                    .filter(change -> !hasLock.getAndSet(true) || !hasFreshKey(change))
+                    .forEach(change -> keys.add(Change.check(change.key()))));
+            return keys;
+        } catch (RuntimeException failure) {
+            keys.close();
+            throw failure;
+        }
+    }
+
+    private List<Key> stillUnlocked(List<Change> batch) {
+        return batch.stream()
                 .map(Change::key)
                 .filter(key -> !log.has(key))
                 .distinct()
-                .toList()));
+                .toList();
     }
 
     private boolean hasFreshKey(Change change) {

@@ -33,8 +33,8 @@ public final class Writes {
     /** A DELETE that is alone in its transaction is one commit up to so many rows. Beyond that, it is swept. */
     private static final int MAX_COMMITTED_DELETES = 1_000_000;
 
-    /** Each run keeps its locks. If new rows have overtaken so many, the next keeps the table's other writers out. */
-    private static final int RUNS_BEFORE_TABLE_LOCK = 4;
+    /** Each run keeps its locks. If new rows have overtaken so many, the next keeps the table's new writers out. */
+    private static final int RUNS_BEFORE_BAR = 4;
 
     private final StatementContext context;
     private final BoundWrite write;
@@ -98,15 +98,15 @@ public final class Writes {
 
     private static Result runUntilNotOvertaken(StatementContext context, BoundWrite bound, Catalog.Table table) {
         boolean isAlone = !context.session().transaction().holdsNextWrite();
-        int tableLocks = context.held().locks().tableCount();
+
         try {
             for (int run = 1; ; run++) {
                 try {
                     return runOnce(context, bound, run > 1);
                 } catch (Overtaken overtaken) {
                     context.services().meters().rowsRetried().increment();
-                    if (run >= RUNS_BEFORE_TABLE_LOCK && overtaken.rows > 1) {
-                        context.held().locks().lockTable(context, table);
+                    if (run >= RUNS_BEFORE_BAR && overtaken.rows > 1) {
+                        context.held().locks().barNewWriters(context, table);
                     }
                 } catch (LocksLostException lost) {
                     if (!isAlone) {
@@ -117,7 +117,7 @@ public final class Writes {
                 Sender.giveWay(run);
             }
         } finally {
-            context.held().locks().keepFirstTables(tableLocks);
+            context.held().locks().liftBar();
         }
     }
 

@@ -329,6 +329,9 @@ final class EntryWrites {
 
     /** Returns the draft that it replaces. */
     private @Nullable Draft addDraft(Mutation mutation, Change change) {
+        if (change.after() == null) {
+            parts.noteTraceless(change.hash(), change.timestamp());
+        }
         Draft draft = new Draft(
                 change.timestamp(),
                 change.after() == null ? null : change.after().value(),

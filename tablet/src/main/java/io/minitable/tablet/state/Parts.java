@@ -54,8 +54,8 @@ public final class Parts {
     /** The latest part that locks the whole table. It may have been dropped. */
     private @Nullable CommitPart tableLock;
 
-    /** As in {@link CommitState}. It is no part of the replicated state, and begins with the first part that this replica sees made. */
-    private long lastCommitAt;
+    /** It begins with the first part that this replica sees made. */
+    private @Nullable TracelessWrites traceless;
 
     private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
     private final List<UnsavedRow> unsavedRows = new ArrayList<>();
@@ -149,9 +149,23 @@ public final class Parts {
         return rivals.stream().min(Comparator.comparing(CommitPart::isDecided)).orElse(null);
     }
 
-    /** Notes that a commit has taken effect on these keys at this time, or may have. */
-    void noteCommit(long time) {
-        lastCommitAt = Math.max(lastCommitAt, time);
+    /** Notes that a writer has had the key until this time, and may have left no version there. */
+    void noteTraceless(long keyHash, long time) {
+        if (traceless != null) {
+            traceless.note(keyHash, time);
+        }
+    }
+
+    /** The same for keys that are not known. */
+    void noteTraceless(long time) {
+        if (traceless != null) {
+            traceless.noteAnyKey(time);
+        }
+    }
+
+    /** As in {@link CommitState#getLastTracelessAt}. */
+    long lastTracelessAt(List<Key> keys) {
+        return traceless == null ? Long.MAX_VALUE : traceless.latestAmong(keys);
     }
 
     /** Whether one is held, committed or in doubt, so that its rows must not vanish. */
@@ -170,8 +184,7 @@ public final class Parts {
 
     /** What a tablet with these keys has of a commit at this time. */
     public CommitState.Builder state(CommitId commit, KeySpan keys, long time) {
-        CommitState.Builder state =
-                CommitState.newBuilder().setKeys(keys).setTime(time).setLastCommitAt(lastCommitAt);
+        CommitState.Builder state = CommitState.newBuilder().setKeys(keys).setTime(time);
         CommitPart part = byId.get(commit);
         if (part != null && part.state() != State.DROPPED) {
             part.describe(state);
@@ -240,7 +253,7 @@ public final class Parts {
                     pages);
             byId.put(part.id(), part);
             unsaved.add(part.id());
-            lastCommitAt = lastCommitAt == 0 ? time : lastCommitAt;
+            traceless = traceless == null ? new TracelessWrites(time) : traceless;
         } else if (screenedVersion < part.record().getScreenedVersion()) {
             update(part, part.record().toBuilder().setScreenedVersion(screenedVersion));
         }
@@ -276,7 +289,7 @@ public final class Parts {
         if (!part.isDecided()) {
             boolean commits = outcome.getKind() == CommitOutcome.Kind.COMMITTED
                     && part.earliest() <= outcome.getCommitTimestamp();
-            noteCommit(commits ? outcome.getCommitTimestamp() : 0);
+
             update(part, part.record().toBuilder().setOutcome(commits ? outcome : Outcomes.ABORTED));
         }
     }
@@ -336,7 +349,11 @@ public final class Parts {
         keys.removeFirst(first.size());
         pages.add(part.pageBytes() - bytesBefore);
         for (SortedKeys.Entry entry : first) {
-            locks.remove(entry.key().hash(), part.id());
+            long hash = entry.key().hash();
+            locks.remove(hash, part.id());
+            if (part.state() == State.COMMITTED) {
+                noteTraceless(hash, part.commitTimestamp());
+            }
             unsavedRows.add(new UnsavedRow(entry.key(), null));
         }
         if (part.size() == 0) {
@@ -373,7 +390,7 @@ public final class Parts {
     /** Removes the keys from this one on, and returns their parts, none of which is saved. Both sides keep each part. */
     Parts cutAt(Key key) {
         Parts upper = new Parts(pages.newSibling());
-        upper.lastCommitAt = lastCommitAt;
+        upper.traceless = traceless == null ? null : traceless.copy();
         byId.values().forEach(part -> {
             CommitPart upperPart = part.cutAt(key, upper.pages);
             upper.add(upperPart);

@@ -83,7 +83,11 @@ final class Staging {
             parts.hold(part, stage.getHold(), time, entry);
         }
         return new WriteResult.Staged(
-                results, List.of(), state(stage.getCommit()).build());
+                results,
+                List.of(),
+                state(stage.getCommit())
+                        .setLastTracelessAt(stage.getRetakes() ? parts.lastTracelessAt(keys) : 0)
+                        .build());
     }
 
     private long stage(CommitPart part, Mutation mutation, Key key, long time) {
@@ -151,10 +155,12 @@ final class Staging {
                 writes.add(write.getMutations(i), change);
             }
         }
+        if (commits) {
+            noteTraceless(own, keys, tests, timestamp);
+        }
         if (own != null) {
             parts.lapse(own);
         }
-        parts.noteCommit(commits ? timestamp : 0);
         CommitOutcome outcome = commits ? Outcomes.committedAt(timestamp) : Outcomes.ABORTED;
         outcomes.add(OutcomeRecord.newBuilder()
                 .setCommit(stage.getCommit())
@@ -163,6 +169,18 @@ final class Staging {
                 .setDeadline(stage.getHold().getDeadline())
                 .build());
         return ended(stage, outcome, keys, results, locked);
+    }
+
+    /** Notes the keys that a whole commit has only checked, or only locked. */
+    private void noteTraceless(@Nullable CommitPart own, List<Key> keys, List<Tested> tests, long timestamp) {
+        for (int i = 0; i < keys.size(); i++) {
+            if (tests.get(i).change() == null) {
+                parts.noteTraceless(keys.get(i).hash(), timestamp);
+            }
+        }
+        if (own != null && keys.stream().filter(own::locks).count() < own.size()) {
+            parts.noteTraceless(timestamp);
+        }
     }
 
     private boolean hasKept(@Nullable CommitPart part, Stage.Locks locks) {

@@ -375,7 +375,7 @@ public final class Tablet {
         TabletMemory memory = right.memory();
         retries.absorb(memory.clients(), theirs.getRetryHorizon());
         outcomes.absorb(memory.outcomes());
-        parts.noteCommit(last);
+        parts.noteTraceless(last);
         tail.beginAfter(theirs.getUnchangedSince());
     }
 

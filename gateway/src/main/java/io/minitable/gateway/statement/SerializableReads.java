@@ -1,0 +1,53 @@
+package io.minitable.gateway.statement;
+
+import io.minitable.core.SqlState;
+import io.minitable.query.execute.ReadSettings;
+import io.minitable.query.fetch.BlockSnapshot;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Table;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Keeps SERIALIZABLE for a batch that reads tables after it has written. Its rows take effect later than its snapshot, so what it reads must
+ * stay as it is until then.
+ */
+final class SerializableReads {
+    private SerializableReads() {}
+
+    /** Locks the query's tables, if the transaction is such a one. Call it before the query takes its snapshot. */
+    static void lock(StatementContext context, Relation query, ReadSettings reads) {
+        Transaction transaction = context.session().transaction();
+        BlockSnapshot snapshot = transaction.snapshot();
+        if (snapshot == null
+                || !transaction.isSerializable()
+                || reads.sample() != null
+                || reads.readAt().isPresent()
+                || context.held().due().values().stream()
+                        .allMatch(written -> TemporaryName.is(written.table().name()))) {
+            return;
+        }
+        Locks locks = context.held().locks();
+        List<Catalog.Table> tables = Trees.scans(query).stream()
+                .flatMap(scan -> scan.table() instanceof Table.Stored stored
+                        ? Stream.of(context.definitionOf(stored.id(), stored.name()))
+                        : Stream.empty())
+                .filter(table -> !TemporaryName.is(table.name()) && !locks.hasTable(table.id()))
+                .sorted(Comparator.comparing(Catalog.Table::name))
+                .toList();
+        for (Catalog.Table table : tables) {
+            if (snapshot.hasBegun() || table.isHistory()) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        "at the isolation level SERIALIZABLE, \"" + table.name()
+                                + "\" cannot be read at this point after a write",
+                        "Nothing was written. Put a COMMIT after the write, or use READ COMMITTED.");
+            }
+            context.session().require(Privilege.WRITER, "a SERIALIZABLE read after a write");
+            locks.lockTableToRead(context, table);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# A COPY that met a reload failed on a table that existed
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** Beside rotations and rebuilds, 47 `COPY`s gave `42P01` in 80 s, and no other kind of write did.
+
+**Cause.** Other statements are bound anew when their table has been replaced. A `COPY` cannot start again once its rows have come.
+
+**Fix.** It keeps its rows, and gives them to the table that has the name now, if that has the same columns, the user may write to it, and nothing was written.
+
+**Test.** `LockWaitsTest.aCopyThatHasWaitedForATruncationGoesToTheEmptiedTable`.
