@@ -59,6 +59,8 @@ final class WriteSeries {
     /** Runs some of the first candidates, perhaps none, and returns how many. A null ends the candidates. */
     int run(Supplier<@Nullable Candidate> candidates) {
         if (!session.transaction().sentWrites().areSettled()
+                // A session that has just turned to writing row by row commits what it holds with its next write.
+                || (session.transaction().owesCommit() && !session.transaction().spansStatements())
                 || !services.controllers().isCatalogCertain()) {
             return 0;
         }

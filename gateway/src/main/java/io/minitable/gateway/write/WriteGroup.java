@@ -52,9 +52,8 @@ public abstract sealed class WriteGroup permits HeldGroup, OrderedGroup, GroupBy
 
     /** An empty group. Its statements are held, unless the session has asked for them to go row by row. */
     public static WriteGroup of(StatementContext context, Table table, ReadSize readSize) {
-        if (context.isInBlock()
-                || !context.held().isEmpty()
-                || context.session().transaction().spansStatements()) {
+        if (context.isInBlock() || context.session().transaction().spansStatements()) {
+
             return new HeldGroup(context, table, readSize);
         }
         return context.session().settings().get(KnownSettings.BATCH_ORDER).equals(KnownSettings.BY_KEY)
