@@ -20,6 +20,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -62,7 +65,7 @@ class LiveSchemaTest {
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             Table opened = client.table("live");
             List<Future<?>> writers =
-                    List.of(threads.submit(() -> writeFromJava(opened)), threads.submit(this::writeFromSql));
+                    List.of(threads.submit(() -> writeFromJava(client, opened)), threads.submit(this::writeFromSql));
             try {
                 for (String change : List.of(
                         "DROP note",
@@ -117,12 +120,22 @@ class LiveSchemaTest {
         await().atMost(TestCluster.PATIENCE).until(() -> javaWrites.get() > java + 100 && sqlWrites.get() > sql + 20);
     }
 
-    /** It goes on writing the columns that the table had at first. */
-    private void writeFromJava(Table table) {
+    /** It goes on writing the columns that the table had at first, until the table has another name. */
+    private void writeFromJava(MinitableClient client, Table opened) {
+        assertThatThrownBy(() -> writeRows(opened, (id, n) -> Arrays.asList(null, id, n, "{\"n\":" + n + "}", null)))
+                .cause()
+                .isInstanceOfSatisfying(
+                        MinitableException.class,
+                        error -> assertThat(error.state().code()).isEqualTo("42P01"));
+        writeRows(
+                client.table("live_renamed"),
+                (id, n) -> Arrays.asList(id, n, "{\"n\":" + n + "}", null, Instant.EPOCH, "{}", List.of(1)));
+    }
+
+    private void writeRows(Table table, BiFunction<Integer, Integer, List<? extends @Nullable Object>> row) {
         while (running.get()) {
             int n = javaWrites.getAndIncrement();
-            table.put(Arrays.asList(null, n % KEYS, n, "{\"n\":" + n + "}", null))
-                    .join();
+            table.put(row.apply(n % KEYS, n)).join();
             acknowledged.put(Integer.toString(n % KEYS), Integer.toString(n));
         }
     }

@@ -45,6 +45,8 @@ final class Faults {
     /** The roles in which a node has stopped, and may not have heard from all its peers since. */
     private final Set<NodeRole> restarting = EnumSet.noneOf(NodeRole.class);
 
+    private boolean isRecovering;
+
     private enum Kind {
         CRASH,
         KILL,
@@ -299,10 +301,17 @@ final class Faults {
         return role == NodeRole.TABLET || role == NodeRole.CONTROLLER;
     }
 
+    /** Whether it waits for the cluster to come to rest, which that never does while tablets keep being made. */
+    boolean isRecovering() {
+        return isRecovering;
+    }
+
     /** Heals, and waits for a while in which every group is whole. */
     boolean recover() {
         cluster.heal();
+        isRecovering = true;
         boolean recovered = cluster.holdsWithin(RECOVERY, () -> Simulation.staysWhole(cluster));
+        isRecovering = false;
         if (recovered) {
             forgetting.clear();
             bereaved.clear();

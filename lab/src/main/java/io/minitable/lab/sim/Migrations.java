@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ final class Migrations {
     private final ControlClient control;
     private final Connection connection;
     private final List<NamedClient> clients;
+    private final BooleanSupplier mustRest;
     private @Nullable Open open;
     private boolean isStopped;
     private long viewsMade;
@@ -48,8 +50,9 @@ final class Migrations {
     /** @param settled completes once the operator's catalog would show the change, if it was made */
     private record Open(Replay.Change change, Catalog before, CompletableFuture<?> settled) {}
 
-    /** Makes the tables and the view, and starts. */
-    Migrations(SimulatedCluster cluster, Workload workload) {
+    /** Makes the tables and the view, and starts. No change begins while the condition holds. */
+    Migrations(SimulatedCluster cluster, Workload workload, BooleanSupplier mustRest) {
+        this.mustRest = mustRest;
         this.cluster = cluster;
         this.history = workload.history();
         this.random = cluster.world().random();
@@ -96,7 +99,7 @@ final class Migrations {
         }
         if (!isStopped) {
             Faults.any(clients, random).act();
-            if (open == null && random.nextInt(6) == 0) {
+            if (open == null && !mustRest.getAsBoolean() && random.nextInt(6) == 0) {
                 begin(catalog);
             }
         }

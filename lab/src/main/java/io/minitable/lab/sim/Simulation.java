@@ -131,7 +131,7 @@ public final class Simulation {
 
     static Summary runWithMigrations(long seed, Consumer<String> trace) {
         Simulation simulation = new Simulation(seed, true, trace);
-        var migrations = new Migrations(simulation.cluster, simulation.workload);
+        var migrations = new Migrations(simulation.cluster, simulation.workload, simulation.faults::isRecovering);
         simulation.startLoad();
         simulation.steps(STEPS);
         simulation.settle();

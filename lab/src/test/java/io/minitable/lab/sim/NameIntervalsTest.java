@@ -48,7 +48,7 @@ class NameIntervalsTest {
 
     @Test
     void everyReadByNameMatchesTheReplay() {
-        var migrations = new Migrations(scene.cluster, scene.workload);
+        var migrations = new Migrations(scene.cluster, scene.workload, () -> false);
         scene.runSeconds(40);
         migrations.finish();
         scene.finish();
