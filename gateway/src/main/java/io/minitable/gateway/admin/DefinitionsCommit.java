@@ -207,7 +207,11 @@ final class DefinitionsCommit {
     /** Has rows committed by the command that makes the change, and passes on what the controllers have to say. */
     static void decide(StatementContext context, BlockChange change, Consumer<CommitHome> commitRows) {
         BlockCommand home = new Rights(context).controllers().homeOf(change);
-        commitRows.accept(home);
+        try {
+            commitRows.accept(home);
+        } catch (MinitableException failure) {
+            throw context.noted(failure);
+        }
         String notice = Futures.await(home.notice());
         if (!notice.isEmpty()) {
             context.session().notice(notice);

@@ -115,6 +115,7 @@ public final class SessionNamespace implements Namespace {
     }
 
     private Catalog catalogFor(String relation) {
+        view.services().controllers().requireOutcomeIn(catalog, view.session().commandInDoubt(), view.cancellation());
         view.services().controllers().requireOutcomesIn(catalog, relation, view.cancellation());
         return catalog;
     }

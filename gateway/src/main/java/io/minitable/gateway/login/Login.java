@@ -5,6 +5,7 @@ import io.minitable.gateway.admin.BlockCommit;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.settings.StartupSettings;
+import io.minitable.gateway.statement.CommandInDoubt;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Services;
@@ -72,6 +73,7 @@ public final class Login {
                 settings,
                 new Transaction(settings, memory, cluster, BlockCommit::runImplicit),
                 new SeenWatermark(),
+                new CommandInDoubt(),
                 temporaries.new OfSession(quota::requireRoomFor),
                 quota,
                 connection);

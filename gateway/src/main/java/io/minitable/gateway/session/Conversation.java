@@ -188,7 +188,7 @@ final class Conversation {
 
     /** Takes on what the server keeps for a pooler's next client, whose settings are in place. */
     private void takeOver(HandOvers.Belongings client) {
-        session.transaction().sentWrites().exchange(client.receipt());
+        session.transaction().sentWrites().exchange(session.commandInDoubt().takeOver(client.receipt()));
         session.seenWatermark().handOver(client.highestWatermark());
     }
 

@@ -68,7 +68,7 @@ final class KeptPlans {
 
     /** What is kept already. It binds nothing. */
     Kept find(Prepared statement) {
-        if (!services.controllers().isCatalogCertain()) {
+        if (!isCatalogCertain()) {
             return Kept.NOTHING;
         }
         dropIfStale(services.cluster().catalog());
@@ -76,7 +76,7 @@ final class KeptPlans {
     }
 
     Kept keep(Prepared statement) {
-        if (!services.controllers().isCatalogCertain()) {
+        if (!isCatalogCertain()) {
             return Kept.NOTHING;
         }
         Catalog catalog = services.cluster().catalog();
@@ -95,6 +95,11 @@ final class KeptPlans {
             claimedBytes += bytes;
         }
         return plans.computeIfAbsent(statement, _ -> bind(statement, catalog));
+    }
+
+    private boolean isCatalogCertain() {
+        return services.controllers().isCatalogCertain()
+                && !session.commandInDoubt().isHandedOver();
     }
 
     void clear() {

@@ -179,7 +179,9 @@ final class Session implements Shortcut.Ending {
     public void ready() {
         reported = null;
         conversation.forgetStatements();
-        state.settings().reportReceipt(transaction.sentWrites().receipt());
+        state.settings()
+                .reportReceipt(
+                        state.commandInDoubt().marked(transaction.sentWrites().receipt()));
         if (transaction.status() == Transaction.Status.NO_BLOCK) {
             portals.endTransaction(true);
             transaction.commit();

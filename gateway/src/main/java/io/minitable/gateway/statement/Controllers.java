@@ -114,6 +114,23 @@ public final class Controllers {
         }
     }
 
+    /** The same for a change that a pooled client has given up through another session, whatever it was about. */
+    public void requireOutcomeIn(Catalog catalog, CommandInDoubt command, Cancellation cancellation) {
+        if (!command.isHandedOver()) {
+            return;
+        }
+        Catalog confirmed = cancellation.await(refreshed(TIMEOUT.toMillis()).exceptionally(unreachable -> {
+            throw SqlState.UNAVAILABLE.error(
+                    "a change by this connection was given up, and only the controllers can say whether it was made",
+                    "Nothing was done. Try again when most of the controllers are up.");
+        }));
+        command.settle();
+        if (catalog.version() < confirmed.version()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the catalog was changed meanwhile", "Run the statement again.");
+        }
+    }
+
     /** Blocks until queries can read the sample. */
     public void awaitSample(Catalog.Table table, Sample sample, Cancellation cancellation) {
         while (true) {

@@ -30,6 +30,7 @@ public record SessionState(
         SessionSettings settings,
         Transaction transaction,
         SeenWatermark seenWatermark,
+        CommandInDoubt commandInDoubt,
         TemporaryTables.OfSession temporaries,
         TemporaryQuotas.OfSession quota,
         Connection connection) {

@@ -570,11 +570,19 @@ public final class StatementContext {
             }
         } catch (MinitableException failure) {
             if (change.isCompletedExceptionally()) {
-                throw MinitableException.from(change.exceptionNow());
+                throw noted(MinitableException.from(change.exceptionNow()));
             }
             change.cancel(false);
             services.controllers().commands().cancellationsLapsed().join();
-            throw SqlState.OUTCOME_UNKNOWN.error("the change may still be made: " + failure.getMessage());
+            throw noted(SqlState.OUTCOME_UNKNOWN.error("the change may still be made: " + failure.getMessage()));
         }
+    }
+
+    /** Has the client carry the doubt over a change of definitions that has ended with this failure, if there is any. */
+    public MinitableException noted(MinitableException failure) {
+        if (failure.is(SqlState.OUTCOME_UNKNOWN)) {
+            session.commandInDoubt().note(services.controllers().commands().outcomes());
+        }
+        return failure;
     }
 }
