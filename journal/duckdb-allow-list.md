@@ -76,4 +76,5 @@ the others we wrote shapes of our own (`dialect/engine.sql`) and ran them beside
 | Two aggregates that differed only in a constant `-0` were merged | `-0` is not printed as a constant |
 
 DuckDB alone also gives repeated empty grouping sets no distinct values, so `SplitGrandTotals` now takes those apart too.
+400 generated queries of a second seed gave no wrong answer, but five were refused for a subquery in the `ON` of a lateral join. `FilterLateralSides` now answers those.
 Spelling `-0` as `-CAST(0 AS DOUBLE)` failed: 2.0.1 folds a function's arguments while it binds, with every optimizer off.

@@ -54,6 +54,8 @@ select count(*) from stays s, closures c where (s.lo = c.hi and s.kind = 1) or (
 select count(*), count(c.id) from stays s left join closures c on (s.lo = c.hi and s.kind = 1) or (s.lo = c.hi and c.kind > s.kind) or (s.lo = c.hi and s.id = c.id)
 
 -- Subqueries
+select w.id, l.id from wards w left join lateral (select id, kind from stays s where s.lo > w.lo order by lo, id limit 3) l on l.kind in (select kind from wards where id <> w.id)
+select w.id, l.id from wards w join lateral (select id, kind from stays s where s.lo > w.lo order by lo, id limit 3) l on l.kind < (select max(kind) from wards)
 select id, array(select max(s.id) from stays s where s.kind = w.kind and s.id < 9), (select count(*) over () from (select max(s.id) from stays s where s.kind = w.kind and s.id < 9) m) from wards w
 select w.id, l.top from wards w, lateral (select max(s.id) top from stays s where s.kind = w.kind and s.id < 9 union all select min(s.id) from stays s where s.kind = w.kind and s.id < 9) l
 select w.id, l.n from wards w, lateral (select generate_series(1, coalesce(max(s.id), 2)) n from stays s where s.kind = w.kind and s.id < 9) l

@@ -12,7 +12,7 @@ public final class LowerForDuckDb {
     /** A relation with the same columns, for which DuckDB gives the rows that PostgreSQL would give for this one. */
     public static Relation of(Relation relation) {
         Variables variables = Variables.forEmitter();
-        Relation ordered = new KeepElementOrder(variables).apply(relation);
+        Relation ordered = Trees.rewrite(new KeepElementOrder(variables).apply(relation), FilterLateralSides::rewrite);
         Relation drawn = Trees.containsScalar(ordered, PlanFunction.DRAW::is)
                 ? Trees.rewrite(ordered, operator -> DrawForEachRow.rewrite(operator, variables))
                 : ordered;
