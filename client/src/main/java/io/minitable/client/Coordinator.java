@@ -82,6 +82,11 @@ record Coordinator(
                 .thenAccept(state -> writer.saw(state.getTime()));
     }
 
+    /** Whether the clock has stood still for so long that it may leap past the deadline of a hold that is made now. */
+    boolean mayLeapPastDeadline() {
+        return writer.lostMicros() > DEADLINE_MICROS;
+    }
+
     /** The hold for all the parts of one attempt. Without a write whose key is the home, the controllers are. */
     Hold hold(@Nullable TableWrite home, long leadMicros) {
         Hold.Builder hold = Hold.newBuilder()

@@ -66,6 +66,12 @@ final class Decision {
      * come. Until then the client's other writes must not follow it, or they would all wait for it.
      */
     CompletableFuture<OptionalLong> commit(Holds holds) {
+        if (holds.latestTime() >= hold.getDeadline()) {
+            // The clock has leapt. The home could only say that it has forgotten such commits, which would leave this
+            // one in doubt.
+            coordinator.writer().saw(holds.latestTime());
+            parts.giveUp(RestartCommitException.decidedLate());
+        }
         MinitableException givenUp = parts.failure();
         if (givenUp != null) {
             return CompletableFuture.failedFuture(givenUp);
@@ -139,7 +145,7 @@ final class Decision {
         Decide decide = Decide.newBuilder()
                 .setCommitTimestamp(timestamp)
                 .setDeadline(hold.getDeadline())
-                .addAllParts(parts.describe())
+                .addAllParts(PartLists.bounded(parts.describe()))
                 .build();
         return switch (home) {
             case AtKey tablet -> tablet.take(parts.newStep().setDecide(decide).build(), timeout);

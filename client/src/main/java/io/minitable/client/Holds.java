@@ -22,6 +22,7 @@ final class Holds {
     private final Map<Long, KeyRangeMap<CommitState>> counted = new HashMap<>();
     private boolean isSound = true;
     private long highest;
+    private long latestTime;
 
     /** The most by which the cluster's time, as a tablet showed it, was ahead of this machine's when the answer came. */
     private long offsetMicros = Long.MIN_VALUE;
@@ -33,6 +34,7 @@ final class Holds {
 
     void add(long tableId, CommitState state) {
         noteTime(state);
+        latestTime = Math.max(latestTime, state.getTime());
         highest = Math.max(highest, state.getHeldAt());
         isSound &= state.getHeldAt() != 0 || state.getStagedKeys() == 0;
         KeyRange keys = Messages.range(state.getKeys());
@@ -66,6 +68,11 @@ final class Holds {
     /** The lowest timestamp that the commit can have. */
     long highest() {
         return highest;
+    }
+
+    /** The highest time that a tablet had when it answered. */
+    long latestTime() {
+        return latestTime;
     }
 
     long sentNanos() {

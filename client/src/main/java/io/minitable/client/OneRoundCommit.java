@@ -35,11 +35,12 @@ record OneRoundCommit(Coordinator coordinator, CommitHistory history, StagedPart
                         && Gate.TRANSACTION_LOCKS.isOpenAt(coordinator.writer().clusterVersion()));
     }
 
-    /** A whole commit holds nothing. */
+    /** A whole commit holds nothing. So no hold would show it that its deadline is long past, and it would end in doubt. */
     private CompletableFuture<OptionalLong> sendInTurn(BatchShape shape) {
-        return shape.parts() == 1
-                ? send(shape)
-                : parts.awaitRoomToHold(shape.parts()).thenCompose(_ -> send(shape));
+        if (shape.parts() == 1) {
+            return coordinator.mayLeapPastDeadline() ? noCommit() : send(shape);
+        }
+        return parts.awaitRoomToHold(shape.parts()).thenCompose(_ -> send(shape));
     }
 
     private CompletableFuture<OptionalLong> send(BatchShape shape) {

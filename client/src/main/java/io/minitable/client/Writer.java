@@ -28,6 +28,11 @@ final class Writer {
     private long seenTimestamp;
     private long seenAtNanos;
 
+    /** The last sight of the time by which it had kept up with this machine's. */
+    private long runningTimestamp;
+
+    private long runningAtNanos;
+
     Writer(Environment environment, Duration timeout) {
         this.environment = environment;
         this.timeout = timeout;
@@ -97,6 +102,15 @@ final class Writer {
     void saw(long timestamp) {
         seenTimestamp = Math.max(seenTimestamp, timestamp);
         seenAtNanos = environment.loop().nanoTime();
+        if (runningTimestamp == 0 || seenTimestamp - runningTimestamp >= (seenAtNanos - runningAtNanos) / 2_000) {
+            runningTimestamp = seenTimestamp;
+            runningAtNanos = seenAtNanos;
+        }
+    }
+
+    /** About how far the cluster's clock will leap when it runs again. It is 0 while it runs. */
+    long lostMicros() {
+        return (seenAtNanos - runningAtNanos) / 1_000 - (seenTimestamp - runningTimestamp);
     }
 
     /** A recent time on the cluster's clock, or 0 to have the tablet tell us one. */

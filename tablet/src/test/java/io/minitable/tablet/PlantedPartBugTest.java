@@ -159,6 +159,26 @@ class PlantedPartBugTest {
         AN_OUTCOME_NOT_FOLLOWING_ITS_KEY(
                 new Patch("tablet.state.Outcomes", "Key.from(record.getHomeKey()).compareTo(key) >= 0", "false"),
                 Scenario.of(STATE, "anOutcomeFollowsItsHomesKeyThroughASplit")),
+        A_FRONTIER_WAITING_FOR_A_FILE(
+                new Patch(
+                        "tablet.replica.CommitProposer",
+                        "Gate.LOGGED_DOUBTS.isOpenAt(replicas.clusterVersion())",
+                        "false"),
+                Scenario.of("tablet.DoubtedPartsTest", "anAbortBeyondDoubtEndsTheWaitForTheFile")),
+        A_HOLD_STANDING_IN_LINE(
+                new Patch("tablet.replica.Proposer", "wouldHoldLate(request.getStage())", "false"),
+                Scenario.of(UPKEEP, "aStageThatWouldStandInLineIsNotHeld")),
+        A_HOLD_KEEPING_NO_ROOM(
+                new Patch("tablet.replica.DrainRoom", "promisedBytes > 0 &&", "false &&"),
+                Scenario.of("tablet.FullDisksTest", "aHoldKeepsTheRoomOfItsDrainFromOtherWritesAndIsRefusedWithoutIt")),
+        A_FOLLOWER_DRAINING_AT_ITS_LEADERS_PACE(
+                new Patch("tablet.replica.Replica", "!replicas.admitsDrain()", "false"),
+                Scenario.of(
+                        "tablet.FullDisksTest",
+                        "aLargeDeleteCommitsOnAFullDiskAndEachReplicaDrainsOnlyAsItsChangeLogIsCut")),
+        A_DRAIN_ESCAPING_THE_CUTS(
+                new Patch("tablet.replica.ChangeLogTrimmer", "aged > cut || isFull", "aged > cut"),
+                Scenario.of("tablet.FullDisksTest", "whatIsDrainedBelowTheLastCutOfAFullDiskIsCutToo")),
         A_FENCE_LETTING_A_PART_BE_HELD(
                 new Patch(
                         "tablet.state.EntrySteps", "refusal != null && (part == null || part.heldAt() == 0)", "false"),

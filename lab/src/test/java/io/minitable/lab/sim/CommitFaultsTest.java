@@ -337,6 +337,27 @@ class CommitFaultsTest {
         }
     }
 
+    /** The client's time has stood still with the clock, so its next deadline lies among those that the tablets then forget. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 60})
+    void theFirstCommitAfterTheClockHasLeaptIsNotInDoubt(long otherKey) {
+        List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
+        controllers.forEach(SimulatedNode::crash);
+        for (int i = 0; i < 12; i++) {
+            world.await(app.commit(PLAIN, 1, 1, otherKey));
+            scene.runMillis(9_000);
+        }
+        world.await(app.commit(PLAIN, 2, 1, otherKey));
+        controllers.forEach(SimulatedNode::revive);
+        scene.runMillis(6_000);
+        world.await(scene.witness.commit(PLAIN, 3, 1, otherKey));
+        scene.runMillis(300);
+
+        world.await(app.commit(PLAIN, 4, 1, otherKey));
+
+        assertThat(scene.values(PLAIN, 1, otherKey)).containsOnly(4L);
+    }
+
     @Test
     void rivalsOnALossyNetworkLeaveTheRowsOfOneCommit() {
         List<Program> rivals = List.of(app, scene.start("second"), scene.start("third"));

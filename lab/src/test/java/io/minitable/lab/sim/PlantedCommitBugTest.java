@@ -46,6 +46,12 @@ class PlantedCommitBugTest {
         LEAVING_THE_LINE_WHILE_IN_DOUBT(
                 new Patch("client.CommitTurn", "failure != null && ", "false && "),
                 Scenario.of(FAULTS, "aLateCopyOfACommitInDoubtDoesNotOverwriteItsClientsNextWrite")),
+        ASKING_TO_COMMIT_PAST_THE_DEADLINE(
+                new Patch("client.Decision", "holds.latestTime() >= hold.getDeadline()", "false"),
+                Scenario.of(FAULTS, "theFirstCommitAfterTheClockHasLeaptIsNotInDoubt", 60L)),
+        A_WHOLE_COMMIT_BEFORE_A_LEAP(
+                new Patch("client.Coordinator", "writer.lostMicros() > DEADLINE_MICROS", "false"),
+                Scenario.of(FAULTS, "theFirstCommitAfterTheClockHasLeaptIsNotInDoubt", 2L)),
         A_PART_THAT_NEVER_ASKS_ITS_HOME(
                 new Patch(
                         "tablet.commit.CommitRecovery", "if (part.state() == CommitPart.State.HELD) {", "if (false) {"),

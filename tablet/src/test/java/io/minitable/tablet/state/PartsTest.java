@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitOutcome;
@@ -31,6 +32,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.tablet.CommitRequests;
 import io.minitable.tablet.Requests;
 import io.minitable.tablet.storage.MemoryStore;
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -367,6 +369,24 @@ class PartsTest {
         assertThat(driver.tablet.outcomes().size()).isEqualTo(Outcomes.MAX_TOLD);
         assertThat(driver.stage(0, first).state().getOutcome().getKind()).isEqualTo(CommitOutcome.Kind.FORGOTTEN);
         assertThat(driver.valueOf(1)).isEqualTo(value("later"));
+    }
+
+    @Test
+    @KnownBug(value = "outcomes are bounded by their number, and each has a whole key", failsWith = "bytes of outcomes")
+    void theOutcomesOfCommitsWithLongKeysTakeLittleMemory() {
+        for (int i = 0; i < 2_500; i++) {
+            ByteString key = Key.of((long) i, "x".repeat(8_000)).toByteString();
+            WriteRequest.Builder whole = new CommitRequests(10 + i, 1, DEADLINE)
+                    .whole(put(1, "a").toBuilder().setKey(key).build()).toBuilder();
+            whole.getStageBuilder()
+                    .getHoldBuilder()
+                    .getHomeBuilder()
+                    .getKeysBuilder()
+                    .setStart(key);
+            driver.apply(TabletCommand.newBuilder().addWrites(whole));
+        }
+
+        assertThat(driver.tablet.outcomes().bytes()).as("bytes of outcomes").isLessThan(16 << 20);
     }
 
     @Test

@@ -158,8 +158,11 @@ final class Compactor {
         }
         long obsoleteBytes = database.call(rocks -> rocks.getLongProperty("rocksdb.obsolete-sst-files-size"));
         long free = freeBytes.getAsLong();
+        // Deletes wait for the change log to be freed, and a step there writes little of what it reads.
+        long limitBytes =
+                space == Space.CHANGES && free < options.reservedBytes() ? free / 3 * 2 : options.compactionBytes(free);
         // Flushes go on meanwhile, and RocksDB refuses a step that no longer fits.
-        long roomBytes = options.compactionBytes(free) / 16 * 15;
+        long roomBytes = limitBytes / 16 * 15;
         if (obsoleteBytes > roomBytes / 2) {
             return Store.Compaction.LEFT_TO_THE_STORE;
         }
@@ -167,17 +170,17 @@ final class Compactor {
         Optional<MergeSteps.Step> next = steps.next(tree.levels(), wanted, deepestFirst, roomBytes, fileBytes);
         // For a second after each of its own that does not fit, RocksDB deletes no new file.
         database.allowCompactions(space, next.isEmpty());
-        return next.map(step -> take(database, space, step, free)).orElse(Store.Compaction.NONE_FITS);
+        return next.map(step -> take(database, space, step, limitBytes)).orElse(Store.Compaction.NONE_FITS);
     }
 
-    private Store.Compaction take(RocksDatabase database, Space space, MergeSteps.Step step, long free) {
+    private Store.Compaction take(RocksDatabase database, Space space, MergeSteps.Step step, long limitBytes) {
         boolean isFine = step.blockBytes() < RocksTuning.BLOCK_BYTES;
         try {
             if (isFine) {
                 database.setBlockBytes(space, step.blockBytes());
             }
             return database.call(rocks -> {
-                database.fitCompactionsIn(free, options);
+                database.limitCompactionsTo(limitBytes);
                 return run(rocks, database.family(space), step);
             });
         } finally {

@@ -132,7 +132,11 @@ final class RocksDatabase implements AutoCloseable {
      * flush that passes its limit, so that is out of reach, and compactions are told to keep clear of most of it.
      */
     void fitCompactionsIn(long freeBytes, StoreOptions options) {
-        files.setCompactionBufferSize(Math.max(0, UNLIMITED_BYTES - fileBytes() - options.compactionBytes(freeBytes)));
+        limitCompactionsTo(options.compactionBytes(freeBytes));
+    }
+
+    void limitCompactionsTo(long bytes) {
+        files.setCompactionBufferSize(Math.max(0, UNLIMITED_BYTES - fileBytes() - bytes));
     }
 
     /** Lets RocksDB begin compactions of its own choice, as it does at first, or not. For one thread at a time. */
