@@ -18,3 +18,5 @@
 **Rejected.** Counting in the catalog, which has the tables of sessions that have just ended, and knows neither held rows nor sizes.
 
 **Test.** `TemporaryQuotasTest`, and `SpoolTest.oneUsersShareLeavesHalfOfTheSpaceToOthers`.
+
+The tester's script for two connections still reports 33 tables, since it counts one that was refused. Counted in `pg_class`, they are 32.
