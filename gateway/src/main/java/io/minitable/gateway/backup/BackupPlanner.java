@@ -66,8 +66,10 @@ final class BackupPlanner {
             Optional<Snapshot> taken = snapshotOf(tables, cancellation);
             if (taken.isPresent()) {
                 try (Snapshot snapshot = taken.get()) {
-                    if (definitionsOf(cancellation.await(cluster.refreshCatalog()))
-                            .equals(definitions)) {
+                    Catalog later = cancellation.await(cluster.refreshCatalog());
+                    // Two swaps of names leave the definitions as they were.
+                    if (definitionsOf(later).equals(definitions)
+                            && tables.stream().noneMatch(later::hasEnded)) {
                         addRanges(plan.getManifestBuilder().setTimestamp(snapshot.timestamp()), tables, snapshot);
                         addPinnedKeys(plan.getManifestBuilder(), tables, pinnedKeys);
                         return plan.setPins(spread(snapshot.handOver())).build();

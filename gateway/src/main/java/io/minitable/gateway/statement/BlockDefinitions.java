@@ -1,16 +1,12 @@
 package io.minitable.gateway.statement;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Namespace;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Table;
-import java.time.Instant;
-import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,26 +79,20 @@ final class BlockDefinitions {
         }
     }
 
-    private final class Checked implements Namespace {
-        private final Namespace names;
+    private final class Checked extends ForwardingNamespace {
         private final Catalog catalog;
         private final boolean readsSamples;
         private final Map<Long, Table.Stored> named = new HashMap<>();
 
         Checked(Namespace names, Catalog catalog, boolean readsSamples) {
+            super(names);
             this.readsSamples = readsSamples;
-            this.names = names;
             this.catalog = catalog;
         }
 
         @Override
-        public void noteTreeSize(int parts) {
-            names.noteTreeSize(parts);
-        }
-
-        @Override
         public Optional<Table> table(Name name) {
-            return names.table(name)
+            return super.table(name)
                     .map(table -> table instanceof Table.Stored stored
                             ? named.computeIfAbsent(stored.id(), _ -> check(stored))
                             : table);
@@ -118,7 +108,7 @@ final class BlockDefinitions {
 
         @Override
         public Optional<ViewDescriptor> view(Name name) {
-            Optional<ViewDescriptor> view = names.view(name);
+            Optional<ViewDescriptor> view = super.view(name);
             if (view.isPresent() && first != null) {
                 requireSame(
                         name.name(),
@@ -126,31 +116,6 @@ final class BlockDefinitions {
                                 && first.views().named(name.name()).stream().allMatch(view.get()::equals));
             }
             return view;
-        }
-
-        @Override
-        public List<Routine> routines(Name name) {
-            return names.routines(name);
-        }
-
-        @Override
-        public ClusterVersion clusterVersion() {
-            return names.clusterVersion();
-        }
-
-        @Override
-        public ZoneId timeZone() {
-            return names.timeZone();
-        }
-
-        @Override
-        public Instant now() {
-            return names.now();
-        }
-
-        @Override
-        public Instant statementStart() {
-            return names.statementStart();
         }
     }
 }

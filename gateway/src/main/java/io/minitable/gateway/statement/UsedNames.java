@@ -1,6 +1,5 @@
 package io.minitable.gateway.statement;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -8,19 +7,14 @@ import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.sql.bind.Namespace;
-import io.minitable.sql.bind.Routine;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Table;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /** Notes the tables and views that one attempt at a statement has named, so that it reads them only while those names mean them. */
-final class UsedNames implements Namespace {
-    private final Namespace names;
+final class UsedNames extends ForwardingNamespace {
     private final SessionState session;
 
     /** Without those that the session's block has made, renamed or replaced, which its commit checks. */
@@ -29,13 +23,13 @@ final class UsedNames implements Namespace {
     private final CopyOnWriteArrayList<ViewDescriptor> views = new CopyOnWriteArrayList<>();
 
     UsedNames(Namespace names, SessionState session) {
-        this.names = names;
+        super(names);
         this.session = session;
     }
 
     @Override
     public Optional<Table> table(Name name) {
-        Optional<Table> table = names.table(name);
+        Optional<Table> table = super.table(name);
         if (table.orElse(null) instanceof Table.Stored stored && isShared(stored.name())) {
             tables.addIfAbsent(stored);
         }
@@ -44,7 +38,7 @@ final class UsedNames implements Namespace {
 
     @Override
     public Optional<ViewDescriptor> view(Name name) {
-        Optional<ViewDescriptor> view = names.view(name);
+        Optional<ViewDescriptor> view = super.view(name);
         view.filter(found -> isShared(found.getName())).ifPresent(views::addIfAbsent);
         return view;
     }
@@ -102,35 +96,5 @@ final class UsedNames implements Namespace {
     private static void refuse(String relation) {
         throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                 "\"" + relation + "\" was changed meanwhile", "Run the statement again.");
-    }
-
-    @Override
-    public List<Routine> routines(Name name) {
-        return names.routines(name);
-    }
-
-    @Override
-    public ZoneId timeZone() {
-        return names.timeZone();
-    }
-
-    @Override
-    public Instant now() {
-        return names.now();
-    }
-
-    @Override
-    public void noteTreeSize(int parts) {
-        names.noteTreeSize(parts);
-    }
-
-    @Override
-    public ClusterVersion clusterVersion() {
-        return names.clusterVersion();
-    }
-
-    @Override
-    public Instant statementStart() {
-        return names.statementStart();
     }
 }
