@@ -63,7 +63,7 @@ class PlantedCommitBugTest {
                 new Patch("client.CommitCourier", "isDropped(home, failure)", "false"),
                 Scenario.of(FAULTS, "aPartWhoseHomeWentWithItsTableIsAborted")),
         THE_YOUNGER_RIVAL_WAITING_TOO(
-                new Patch("client.StageDelivery", "if (!mayWaitFor(lock)) {", "if (false) {"),
+                new Patch("client.StageDelivery", "&& !mayWaitFor(lock)", "&& false"),
                 Scenario.of(COORDINATOR, "theYoungerOfTwoRivalsStartsAgainAndKeepsItsAge")),
         A_PARKED_WRITE_LEAVING_THE_WINDOW_ALONE(
                 new Patch("client.RequestWindow", "lastParked >= leavingBelow", "false"),
