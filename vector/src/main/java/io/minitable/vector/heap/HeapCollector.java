@@ -3,7 +3,9 @@ package io.minitable.vector.heap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs full collections. All who want one at the same time share it, so none waits for more than one. Any thread may use it. */
@@ -13,14 +15,22 @@ final class HeapCollector {
 
     private final HeapGauge heap;
     private final AtomicReference<@Nullable CompletableFuture<Boolean>> underWay = new AtomicReference<>();
+    private final LongConsumer evictor;
+
+    /** The most that a caller has asked to have evicted since the last collection began. */
+    private final AtomicLong wantedBytes = new AtomicLong();
+
     private volatile long nextNanos = System.nanoTime();
 
-    HeapCollector(HeapGauge heap) {
+    /** The evictor makes garbage of so many cached bytes. */
+    HeapCollector(HeapGauge heap, LongConsumer evictor) {
         this.heap = heap;
+        this.evictor = evictor;
     }
 
-    /** Runs a step that makes garbage, and collects. If a collection is under way, it only waits for that one. */
-    void collectAfter(Runnable release) {
+    /** Evicts so many bytes and collects. If a collection has begun, it only waits for that one, and leaves the eviction to the next. */
+    void collect(long evictedBytes) {
+        wantedBytes.accumulateAndGet(evictedBytes, Math::max);
         var mine = new CompletableFuture<Boolean>();
         CompletableFuture<Boolean> other = underWay.compareAndExchange(null, mine);
         if (other != null) {
@@ -28,8 +38,8 @@ final class HeapCollector {
             return;
         }
         try {
-            release.run();
             Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(nextNanos - System.nanoTime()));
+            evictor.accept(wantedBytes.getAndSet(0));
             long startNanos = System.nanoTime();
             heap.collect();
             long endNanos = System.nanoTime();

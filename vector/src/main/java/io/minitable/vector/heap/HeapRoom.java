@@ -56,7 +56,7 @@ final class HeapRoom implements Claimant.Room {
 
     HeapRoom(HeapGauge heap) {
         this.heap = heap;
-        this.collector = new HeapCollector(heap);
+        this.collector = new HeapCollector(heap, bytes -> caches.release(bytes));
     }
 
     void reclaimFrom(CacheBudget budget) {
@@ -86,7 +86,7 @@ final class HeapRoom implements Claimant.Room {
         } else if (tryReserve(standing, bytes, youngBytes, limitBytes + slackBytes) <= 0) {
             return true;
         }
-        collector.collectAfter(() -> {});
+        collector.collect(0);
         for (int evictions = 1; ; evictions++) {
             long lackingBytes = tryReserve(standing, bytes, youngBytes, limitBytes);
             if (lackingBytes <= 0) {
@@ -94,8 +94,7 @@ final class HeapRoom implements Claimant.Room {
             } else if (evictions > MAX_EVICTIONS || lackingBytes > caches.usedBytes() || standing.isRefused) {
                 return false;
             }
-            long evictedBytes = evictions == MAX_EVICTIONS ? Long.MAX_VALUE : lackingBytes + slackBytes / 2;
-            collector.collectAfter(() -> caches.release(evictedBytes));
+            collector.collect(evictions == MAX_EVICTIONS ? caches.usedBytes() : lackingBytes + slackBytes / 2);
         }
     }
 

@@ -25,6 +25,7 @@ public final class ExpiringCache<K, V> {
     private static final int JITTER_SHARE = 4;
 
     private final long maxBytes;
+    private final ToLongFunction<V> weigher;
     private final Ticker clock;
     private final CacheBudget budget;
     private final CacheBudget.Share share;
@@ -32,7 +33,7 @@ public final class ExpiringCache<K, V> {
     private final Policy.Eviction<K, Dated<V>> eviction;
     private final Map<K, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
 
-    private record Dated<V>(V value, long endNanos) {}
+    private record Dated<V>(V value, long bytes, long endNanos) {}
 
     private record Expiries<K, V>(long idleNanos) implements Expiry<K, Dated<V>> {
         @Override
@@ -55,6 +56,7 @@ public final class ExpiringCache<K, V> {
     public ExpiringCache(
             long maxBytes, Duration idleLimit, ToLongFunction<V> weigher, CacheBudget budget, Ticker clock) {
         this.maxBytes = maxBytes;
+        this.weigher = weigher;
         this.clock = clock;
         this.budget = budget;
         this.entries = Caffeine.newBuilder()
@@ -62,7 +64,7 @@ public final class ExpiringCache<K, V> {
                 .ticker(clock::read)
                 .expireAfter(new Expiries<K, V>(idleLimit.toNanos()))
                 .maximumWeight(maxBytes)
-                .<K, Dated<V>>weigher((_, entry) -> Ints.saturatedCast(weigher.applyAsLong(entry.value)))
+                .<K, Dated<V>>weigher((_, entry) -> Ints.saturatedCast(entry.bytes))
                 .build();
         this.eviction = entries.policy().eviction().orElseThrow();
         this.share = budget.add(this::shrinkTo);
@@ -94,7 +96,7 @@ public final class ExpiringCache<K, V> {
                 long jitterNanos = ThreadLocalRandom.current().nextLong(life.toNanos() / JITTER_SHARE);
                 long endNanos = clock.read() + life.toNanos() - jitterNanos;
                 value = maker.get();
-                entries.put(key, new Dated<>(value, endNanos));
+                entries.put(key, new Dated<>(value, weigher.applyAsLong(value), endNanos));
                 noteGrowth();
             }
             return value;
@@ -106,9 +108,10 @@ public final class ExpiringCache<K, V> {
 
     /** Weighs a value again that has grown, in place or as a copy, if it is still there. It ends when the old one would have. */
     public void replace(K key, V old, V grown) {
+        long bytes = weigher.applyAsLong(grown);
         entries.asMap()
                 .computeIfPresent(
-                        key, (_, entry) -> entry.value.equals(old) ? new Dated<>(grown, entry.endNanos) : entry);
+                        key, (_, entry) -> entry.value.equals(old) ? new Dated<>(grown, bytes, entry.endNanos) : entry);
         noteGrowth();
     }
 
