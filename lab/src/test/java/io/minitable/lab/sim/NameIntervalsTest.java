@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A name has its meaning for an interval of the rows' own timestamps. The blocks here write to {@code log}, whose sample dates them ahead. */
@@ -139,6 +140,21 @@ class NameIntervalsTest {
 
     @Test
     void aCommitThatIsHeldEndsBeforeARenameDoes() {
+        assertWaitsForAHeldCommit(() -> control.rename("queue", "archive"));
+    }
+
+    @Test
+    void soDoesItBeforeABlocksRename() {
+        assertWaitsForAHeldCommit(() -> control.changeBlock(archiving().build()));
+    }
+
+    private static BlockChange.Builder archiving() {
+        BlockChange.Builder block = BlockChange.newBuilder();
+        block.addStepsBuilder().getRenameBuilder().setName("queue").setNewName("archive");
+        return block;
+    }
+
+    private void assertWaitsForAHeldCommit(Supplier<CompletableFuture<String>> renaming) {
         scene.network.hold(packet ->
                 packet.message() instanceof CommitRequest step && step.getStep().hasDecide());
         CommitAttempt attempt = client.beginCommit();
@@ -146,7 +162,7 @@ class NameIntervalsTest {
         CompletableFuture<CommitResult> commit = attempt.commit(List.of());
         scene.runUntil(() -> scene.network.heldCount() > 0);
 
-        CompletableFuture<String> rename = control.rename("queue", "archive");
+        CompletableFuture<String> rename = renaming.get();
         scene.world.runFor(Duration.ofMillis(800));
         assertThat(rename).isNotDone();
         scene.network.release();
@@ -158,10 +174,7 @@ class NameIntervalsTest {
 
     @Test
     void aBlocksOwnRowsOutlastTheFenceOfItsRename() {
-        BlockChange.Builder rename = BlockChange.newBuilder();
-        rename.addStepsBuilder().getRenameBuilder().setName("queue").setNewName("archive");
-
-        long _ = scene.world.await(commit(rename, List.of(log, queue)));
+        long _ = scene.world.await(commit(archiving(), List.of(log, queue)));
 
         assertThat(keysOf("archive")).containsExactly(Key.of(0L));
     }

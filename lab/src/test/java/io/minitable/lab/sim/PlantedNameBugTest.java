@@ -16,12 +16,15 @@ class PlantedNameBugTest {
 
     @SuppressWarnings("ImmutableEnumChecker") // A patch never changes.
     enum Bug {
-        A_START_THAT_FALLS(new Patch("control.state.NameStarts", "store.catalog().startMicros() + 1", "0"), REPLAY),
+        A_START_THAT_FALLS(
+                new Patch("control.state.NameStarts", "store.catalog().startMicros() + 1", "0"),
+                "aNameThatABlockHasFreedStartsAgainOnlyAfterThatBlock"),
         A_FREED_NAME_STARTING_BEFORE_ITS_END(
                 new Patch("rpc.cluster.Catalog", "DecidedCommit::getTimestamp", "_ -> 0"),
                 "aNameThatABlockHasFreedStartsAgainOnlyAfterThatBlock"),
         A_VIEW_WITHOUT_A_START(
-                new Patch("control.state.NameStarts", "view.setStartMicros(micros)", "view.setStartMicros(2)"), REPLAY),
+                new Patch("control.state.NameStarts", "view.setStartMicros(micros)", "view.setStartMicros(2)"),
+                "aNameThatABlockHasFreedStartsAgainOnlyAfterThatBlock"),
         A_COLUMN_BEFORE_ITS_BLOCKS_ROWS(
                 new Patch("control.state.Alterations", "hasRows ? nowMicros", "false ? nowMicros"),
                 "aColumnThatIsAddedWithRowsStartsWithThem"),
@@ -41,7 +44,8 @@ class PlantedNameBugTest {
                 new Patch("control.leader.Fences", "case RENAME -> BlockChanges.renamedName(change);", ""),
                 "aCommitThatIsHeldEndsBeforeARenameDoes"),
         A_BLOCKS_RENAME_WITHOUT_A_FENCE(
-                new Patch("control.leader.Fences", "spared.isPresent() || !block.hasCommit()", "false"), REPLAY),
+                new Patch("control.leader.Fences", "spared.isPresent() || !block.hasCommit()", "false"),
+                "soDoesItBeforeABlocksRename"),
         A_FENCE_DROPPING_ITS_OWN_COMMIT(
                 new Patch("tablet.state.Parts", "part.id().equals(spared)", "false"),
                 "aBlocksOwnRowsOutlastTheFenceOfItsRename"),
