@@ -6,6 +6,6 @@
 
 **Cause.** Other statements are bound anew when their table has been replaced. A `COPY` cannot start again once its rows have come.
 
-**Fix.** It keeps its rows, and gives them to the table that has the name now, if that has the same columns, the user may write to it, and nothing was written.
+**Fix.** It keeps its rows, and gives them to the table that has the name now, if that has the same schema, the user may write to it, and nothing was written. The first fix compared only the columns. The next tester swapped in a table with another key, and got scrambled rows, since they are spooled as bytes.
 
 **Test.** `LockWaitsTest.aCopyThatHasWaitedForATruncationGoesToTheEmptiedTable`.

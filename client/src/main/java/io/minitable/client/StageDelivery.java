@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class StageDelivery {
     private static final Duration LONGEST_LOCK_PAUSE = Duration.ofMillis(20);
 
+    /** A larger request for locks waits with one contested key alone, since it is sent again and again meanwhile. */
+    private static final int MOST_KEYS_WAITING = 64;
+
     private final Coordinator coordinator;
     private final StagedParts parts;
     private final Stage stage;
@@ -234,7 +237,10 @@ final class StageDelivery {
                 .setFollowsCatalog(writer.servesSessions())
                 .setParksLockedKeys(true)
                 .setAwaited(stage.hasHold());
-        List<Write> some = request.indexes.stream().map(this::write).toList();
+        List<Write> some = request.indexes.stream()
+                .limit(request.lockWait != null && waitsWithOneKey(request) ? 1 : Long.MAX_VALUE)
+                .map(this::write)
+                .toList();
         request.table.session().queues().nameGivenUp(Write.span(some), message);
         for (Write write : some) {
             message.addMutations(write.toMutation().setPosition(message.getMutationsCount()));
@@ -242,17 +248,24 @@ final class StageDelivery {
         return message;
     }
 
-    private void take(Routes.Route route, Request request, WriteResponse response) {
-        int first = request.indexes.getFirst();
-        if (!done.isDone() && (response.getLockedKeysCount() > 0 || waiting.contains(first))) {
+    private boolean waitsWithOneKey(Request request) {
+        return patience == Patience.FOR_ALL && request.indexes.size() > MOST_KEYS_WAITING;
+    }
+
+    private void noteWait(int first, List<LockedKey> locks) {
+        if (!done.isDone() && (!locks.isEmpty() || waiting.contains(first))) {
             waiting.add(first);
             parts.waitFor(
                     waiterOf(first),
-                    response.getLockedKeysList().stream()
+                    locks.stream()
                             .filter(lock -> !lock.getDecided())
                             .map(LockedKey::getCommit)
                             .toList());
         }
+    }
+
+    private void take(Routes.Route route, Request request, WriteResponse response) {
+        noteWait(request.indexes.getFirst(), response.getLockedKeysList());
         if (response.hasStaged()) {
             coordinator.writer().saw(response.getStaged().getTime());
             listener.hear(request.table.id(), response.getStaged());
@@ -347,7 +360,13 @@ final class StageDelivery {
         }
         Backoff wait =
                 request.lockWait == null ? new Backoff(coordinator.loop(), coordinator.timeout()) : request.lockWait;
-        if (!wait.retry(() -> route(newRequest(request.table, request.indexes, wait)), LONGEST_LOCK_PAUSE)) {
+        List<Integer> indexes = new ArrayList<>(request.indexes);
+        if (waitsWithOneKey(request)) {
+            noteWait(indexes.getFirst(), List.of());
+            Collections.swap(indexes, 0, locks.getFirst().getIndex());
+            noteWait(indexes.getFirst(), locks.subList(0, 1));
+        }
+        if (!wait.retry(() -> route(newRequest(request.table, indexes, wait)), LONGEST_LOCK_PAUSE)) {
             done.completeExceptionally(Refusals.lockedTooLong(contested));
         }
     }

@@ -105,6 +105,8 @@ class ClientWritesTest {
     private void publish(TableSchema schema) {
         CatalogState catalog = CatalogState.newBuilder()
                 .setVersion(2)
+                .setClusterVersion(
+                        cluster.servers.getFirst().cluster.catalog().state().getClusterVersion())
                 .addTables(TableDescriptor.newBuilder()
                         .setId(TABLE)
                         .setAlteredVersion(2)

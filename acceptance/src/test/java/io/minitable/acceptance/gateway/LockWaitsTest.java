@@ -1,5 +1,6 @@
 package io.minitable.acceptance.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.testing.KnownBug;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** Who waits for an open block, and how that ends. Each test has a table with the rows 1 to 9, which is split at 5. */
 class LockWaitsTest {
@@ -162,6 +165,18 @@ class LockWaitsTest {
             assertThat(copy.get()).isEqualTo(2);
         }
         assertThat(other.rows(named("SELECT id FROM %s ORDER BY id"))).isEqualTo("7 8");
+    }
+
+    @Test
+    void aCopyDoesNotFollowItsNameToATableWithAnotherKey() throws Exception {
+        String columns = "(a integer NOT NULL, b integer NOT NULL, PRIMARY KEY ";
+        block.run(named("CREATE TABLE %s_ab " + columns + "(a, b)); CREATE TABLE %s_ba " + columns + "(b, a))"));
+        CopyIn copy = other.connection().unwrap(PGConnection.class).getCopyAPI().copyIn(named("COPY %s_ab FROM STDIN"));
+        copy.writeToCopy("1\t100\n".getBytes(UTF_8), 0, 6);
+        block.run(named("BEGIN; DROP TABLE %s_ab; ALTER TABLE %s_ba RENAME TO %s_ab; COMMIT"));
+
+        var _ = Sql.fails("42P01", copy::endCopy);
+        assertThat(other.rows(named("SELECT * FROM %s_ab"))).isEmpty();
     }
 
     @Test

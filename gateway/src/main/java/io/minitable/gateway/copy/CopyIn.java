@@ -22,6 +22,7 @@ import io.minitable.gateway.wire.Formats;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Output;
 import io.minitable.gateway.write.NewRows;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
@@ -140,7 +141,7 @@ public final class CopyIn {
         }
     }
 
-    /** If another table with the same columns has taken the name meanwhile, as by a TRUNCATE, the COPY counts as made after that. */
+    /** If another table with the same columns and key has taken the name meanwhile, as by a TRUNCATE, the COPY counts as made after that. */
     private long write(NewRows rows) {
         for (Table.Stored target = table; ; ) {
             try {
@@ -155,7 +156,7 @@ public final class CopyIn {
                 }
                 Catalog.Table successor = writableTable();
                 if (successor.id() == target.id()
-                        || !successor.schema().columns().equals(table.schema().columns())) {
+                        || !Messages.of(successor.schema()).equals(Messages.of(table.schema()))) {
                     throw failure;
                 }
                 target = new Table.Stored(table.name(), successor.id(), successor.schema());

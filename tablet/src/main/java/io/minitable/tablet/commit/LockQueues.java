@@ -186,7 +186,8 @@ public final class LockQueues {
             }
             for (int i = 0; i < waiter.keys.size(); i++) {
                 LockedKey obstacle = obstacleAt(i, waiter, replica);
-                if (obstacle != null && !waiter.mayWaitFor(obstacle)) {
+                if (obstacle != null
+                        && (waiter.stage.getWaitsFor() == Stage.Rivals.ANY || !waiter.mayWaitFor(obstacle))) {
                     return obstacle;
                 }
                 found = found == null ? obstacle : found;
