@@ -72,9 +72,10 @@ Review feared that these checks could shut out a forced tablet. Its version is 1
 So do servers from before a move that reach no node which knows of it. They see just what they would see had the tablet never moved, and all others failed. In both cases the writes are listed in `minitable.lost_writes` once the sides meet.
 
 **Greetings.** Review found that restored servers could miss a present one in reach: nobody greeted a drained server, and in a cluster of over nine nobody who heard the controllers greeted at all. The simulator then showed both.
-Since 0.7 every server greets its next eight, and the last 16 of those that were removed. That costs eight small calls a second and as many connections for each server, which was not measured at size.
+Since 0.7 such a server greets up to eight of its teammates, and every server the last 16 of its next ones that were removed. That costs up to eight small calls a second, and no new peer but those.
+Greeting the next eight failed `ScaleRunTest`, with 24 to 28 peers for each of the servers that it printed, and a limit of 15. Greeting the next one still gave 16.
 
-**Left, by reading.** All eight that would greet a restored server are away, or have restarted since it was drained, and no listed server is left to name a present one. Greeting every server would close the first, with a connection between every two.
+**Left, by reading.** Those that would greet a restored server are away, or have restarted since it was drained, and no listed server is left to name a present one. Greeting every server would close the first, with a connection between every two.
 A process that is restored with its memory has a catalog, and so asks only the controllers.
 
 **Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

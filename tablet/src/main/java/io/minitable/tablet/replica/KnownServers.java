@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,15 +33,18 @@ final class KnownServers {
 
     private final Environment environment;
     private final Cluster cluster;
+    private final Supplier<Stream<String>> teammates;
     private final Runnable onLearning;
     private final Set<String> learned = new HashSet<>();
 
-    /** Those that this one greeted last. */
-    private List<String> greeted = List.of();
+    /** The next few, as of the last greeting. */
+    private List<String> next = List.of();
 
     private final Queue<String> removed = EvictingQueue.create(MAX_REMOVED);
 
-    KnownServers(Environment environment, Cluster cluster, Runnable onLearning) {
+    /** {@code teammates} gives the addresses of the voters of the tablets here. */
+    KnownServers(Environment environment, Cluster cluster, Supplier<Stream<String>> teammates, Runnable onLearning) {
+        this.teammates = teammates;
         this.environment = environment;
         this.cluster = cluster;
         this.onLearning = onLearning;
@@ -80,11 +84,20 @@ final class KnownServers {
     private void greet() {
         List<String> others = others();
         removed.removeIf(others::contains);
-        greeted.stream().filter(address -> !others.contains(address)).forEach(removed::add);
-        greeted = others.stream().limit(MAX_GREETED).toList();
+        next.stream().filter(address -> !others.contains(address)).forEach(removed::add);
+        next = others.stream().limit(MAX_GREETED).toList();
 
+        // A large cluster keeps each server's peers few while it can. Any one greeter will do, since it names all the
+        // others.
+        Stream<String> greeted = others.size() > MAX_GREETED && cluster.hearsControllers()
+                ? teammates
+                        .get()
+                        .filter(address -> !address.equals(self()))
+                        .distinct()
+                        .limit(MAX_GREETED)
+                : next.stream();
         ServerList greeting = listOf(List.of(self()));
-        Stream.concat(greeted.stream(), removed.stream())
+        Stream.concat(greeted, removed.stream())
                 .forEach(address -> environment.rpc().call(address, TabletAdminMethods.GREET, greeting, INTERVAL));
     }
 

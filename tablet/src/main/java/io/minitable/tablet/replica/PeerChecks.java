@@ -2,6 +2,7 @@ package io.minitable.tablet.replica;
 
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Stands in for {@link LeaderChecks} on a server that has started without the controllers. Each of its leaders is compared with the
@@ -41,7 +43,7 @@ final class PeerChecks {
         this.environment = environment;
         this.cluster = cluster;
         this.replicas = replicas;
-        this.servers = new KnownServers(environment, cluster, () -> {
+        this.servers = new KnownServers(environment, cluster, this::teammates, () -> {
             comparedIds.clear();
             askAboutNewLeaders();
         });
@@ -63,6 +65,13 @@ final class PeerChecks {
             busy = false;
             repeat();
         });
+    }
+
+    private Stream<String> teammates() {
+        return replicas.all().stream()
+                .filter(Replica::isServing)
+                .flatMap(replica -> replica.group().members().getVotersList().stream())
+                .map(NodeRef::getAddress);
     }
 
     boolean allows(Replica replica) {
