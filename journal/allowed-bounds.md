@@ -16,7 +16,7 @@ The twofold check goes by the same exposure, so a total across sites that has no
 | A quotient is a share only if its divisor is the same in all rows | A share within a partition is at most 1 too, so that is kept if the divisor adds up the dividend's own column. |
 
 **Measured.** On three draws of `bench/questions`, `auto` has 31, 32 and 32 useful answers and `best` 58, 61 and 61, before and after. The far-off ones of `best` went from 2, 2 and 0 to 2, 1 and 0.
-On three draws of the gate's hard tables, as they first were, the old code broke 27 limits, and the new none.
+On three draws of the gate's hard tables, the old code broke over 30 limits. The new breaks none on eight.
 
 **Left.**
 

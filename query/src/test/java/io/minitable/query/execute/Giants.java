@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *       {@code bare} is the same with only the sample by host, and {@code even} has 4,000 small hosts in each crawl and no others. Crawl 4 of each has 8 hosts.
  *   <li>{@code visits} has two rows for each host of those, and is sampled both ways too.
  *   <li>{@code files} is sampled by rows. In each of 4 languages, one file of 10,000 has much of the {@code bytes}, the {@code parts} and the {@code labels}.
- *       Each {@code topic} is as large on both days, but for topic 0, which grows fiftyfold.
+ *       Each {@code topic} is as large on both days, but for topic 0, which grows nineteenfold.
  *   <li>{@code files_history} has two times of them.
  * </ul>
  */
@@ -95,8 +95,8 @@ final class Giants {
             isGiant ? 2_000_000_000 : 20_000 + i * 7_919L % 40_000,
             isGiant ? 15_000 : 1 + i / 8 % 2,
             isGiant ? 10 : i / 8 % 10,
-            isSteady ? 1 + i / 10 % 40 : 0,
-            isSteady ? i / 5 % 2 : i / 5 % 50 == 0 ? 0 : 1
+            isSteady ? 1 + i / 10 % 10 : 0,
+            isSteady ? i / 5 % 2 : i / 5 % 20 == 0 ? 0 : 1
         };
     }
 
