@@ -108,7 +108,6 @@ class FailedCommitsTest {
         beside("CREATE TABLE wide@ (id integer PRIMARY KEY, a text, b text)");
         beside("INSERT INTO wide@ VALUES (1, '" + "a".repeat(600_000) + "', '')");
         for (String block : List.of(
-                RELOAD + repeated(33, "; CREATE TEMP TABLE x%d (id integer)"),
                 RELOAD + "; UPDATE wide@ SET b = '" + "b".repeat(600_000) + "' WHERE id = 1",
                 "DROP TABLE t@; CREATE TABLE t@ (id integer PRIMARY KEY) WITH (tablet_splits = '{0"
                         + repeated(20_000, ",%d") + "}')")) {
@@ -117,6 +116,17 @@ class FailedCommitsTest {
             assertThat(commit()).isEqualTo("54000 Z");
             assertThat(rows("t@")).isEqualTo(OLD_ROWS);
         }
+    }
+
+    @Test
+    void aReloadBesideTooManyTemporaryTablesFailsAtOnceAndKeepsTheOldRows() throws Exception {
+        begin(loader, RELOAD + repeated(32, "; CREATE TEMP TABLE x%d (id integer)"));
+
+        assertThat(loader.send(query("CREATE TEMP TABLE more (id integer)")).readThrough('Z'))
+                .isEqualTo("54000 Z");
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(loader.tags()).containsExactly("ROLLBACK");
+        assertThat(rows("t@")).isEqualTo(OLD_ROWS);
     }
 
     @Test
