@@ -8,4 +8,6 @@
 
 **Fix.** One rule: whatever has no locks gives up after 100 ms, and asks for them. That wait can be cancelled, holds no room, and takes part in the search for deadlocks. Sessions without atomic commits still wait in the old way.
 
-**Test.** `LockWaitsTest.aWaiterThatGivesUpHasWrittenNothingAndCanReadOn` and `aCommitDoesNotQueueBehindThoseThatWaitForIt`.
+The next tester found three more things that a waiter kept. It sent all its keys again every 20 ms, so 40 waiters took a whole core of the tablet server, and the `COMMIT` still took 12 s. It now waits with one contested key, which takes 0.13 cores and 0.2 s. It kept its statement's memory, which the holder's next statement needed, and now parks that after 200 ms. And it kept its turn on the key, behind which `lock_timeout` did not count.
+
+**Test.** `LockWaitsTest.aWaiterThatGivesUpHasWrittenNothingAndCanReadOn`, `aWaiterKeepsNoTurnOnItsKey` and `aCommitDoesNotQueueBehindThoseThatWaitForIt`. `waitersLeaveTheHolderMemoryForItsNextStatement` has the memory. The core was checked only with the tester's script.

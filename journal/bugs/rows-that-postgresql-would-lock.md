@@ -6,6 +6,6 @@
 
 **Cause.** The commit checked each key's net change, and a lock that writes nothing has none. A query string was repaired only on the key that had changed.
 
-**Fix.** [Transactions take locks](../transaction-locks.md). Above `READ COMMITTED` a key is locked even if its statement misses. Under `SERIALIZABLE` a read after a write locks its tables. The commit asks for those locks one round before its hold, so a gateway that stands still for 3 s just then could still let a skew through.
+**Fix.** [Transactions take locks](../transaction-locks.md). Above `READ COMMITTED` a key is locked even if its statement misses. Under `SERIALIZABLE` a read after a write locks its tables. That first left out pipelines, and sessions with a sample, and a tester got write skew from both. The commit asks for those locks one round before its hold, so a gateway that stands still for 3 s just then could still let a skew through.
 
 **Test.** `RivalsAsPostgresTest`, `BlocksTest.aKeyIsLockedEvenIfNothingComesToBeWrittenThere` and `ImplicitTransactionsTest.aLaterStatementReliesOnTheLockOfAnEarlierOne`.

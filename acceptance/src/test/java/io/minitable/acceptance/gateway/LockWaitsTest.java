@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.testing.KnownBug;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +107,71 @@ class LockWaitsTest {
         assertThat(other.rows(named("SELECT count(*), sum(n) FROM %s"))).isEqualTo("9|0");
         block.run("COMMIT");
         assertThat(other.rows(named("SELECT count(*), sum(n) FROM %s"))).isEqualTo("9|1");
+    }
+
+    @Test
+    void aWaiterKeepsNoTurnOnItsKey() throws Exception {
+        block.run(named("BEGIN; UPDATE %s SET n = 1 WHERE id = 1"));
+        var _ = session().waits(named("UPDATE %s SET n = n + 1 WHERE id = 1"));
+        other.run("SET lock_timeout = '500ms'");
+
+        assertEnds(other.start(named("UPDATE %s SET n = n + 1 WHERE id = 1")), "55P03");
+    }
+
+    @Test
+    @KnownBug(value = "a write that goes row by row waits in the client, which cannot withdraw it", failsWith = "40003")
+    void aWaiterThatGoesRowByRowGivesUpAsCleanly() throws Exception {
+        block.run(named("BEGIN; UPDATE %s SET n = 1 WHERE id = 1"));
+        other.run("SET minitable.atomic = off; SET statement_timeout = '2s'");
+
+        assertEnds(other.start(named("DELETE FROM %s WHERE id = 1")), "57014");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "auto"})
+    void twoSerializablePipelinesCannotBothReadWhatTheOtherHasChanged(String sample) throws Exception {
+        for (Sql session : List.of(block, other)) {
+            session.run("SET default_transaction_isolation = serializable");
+            session.run("SET minitable.sample = '" + sample + "'");
+        }
+        String swap = named("UPDATE %s SET n = 1 WHERE id = ?; SELECT n FROM %s WHERE id = ?");
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int id = 1; id <= 4; id++) {
+                int own = id;
+                Future<Integer> first = threads.submit(() -> seenAfterWrite(block, swap, own, own + 5));
+                Future<Integer> second = threads.submit(() -> seenAfterWrite(other, swap, own + 5, own));
+
+                assertThat(List.of(first.get(), second.get())).isNotEqualTo(List.of(0, 0));
+            }
+        }
+    }
+
+    /** Gives -1 for a deadlock. */
+    private static int seenAfterWrite(Sql session, String sql, int written, int read) {
+        try (PreparedStatement pipeline = Sql.with(session.prepare(sql), written, read)) {
+            pipeline.execute();
+            assertThat(pipeline.getMoreResults()).isTrue();
+            ResultSet row = pipeline.getResultSet();
+            assertThat(row.next()).isTrue();
+            return row.getInt(1);
+        } catch (SQLException failure) {
+            assertThat(failure.getSQLState()).as(failure.getMessage()).isEqualTo("40P01");
+            return -1;
+        }
+    }
+
+    @Test
+    void waitersLeaveTheHolderMemoryForItsNextStatement() throws Exception {
+        String update = named("UPDATE %s SET n = n + 1, note = '" + "x".repeat(200_000) + "' WHERE id = 1");
+        block.run("BEGIN; " + update);
+        List<CompletableFuture<String>> waiters = new ArrayList<>();
+        for (int i = 0; i < 24; i++) {
+            waiters.add(session().waits(update));
+        }
+
+        assertEnds(block.start(update), "1");
+        block.run("COMMIT");
+        assertThat(waiters.stream().map(CompletableFuture::join)).containsOnly("1");
     }
 
     @Test

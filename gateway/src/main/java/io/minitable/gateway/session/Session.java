@@ -44,6 +44,7 @@ final class Session implements Shortcut.Ending {
         this.transaction = state.transaction();
         this.portals = new Portals(services.memory());
         this.memory = new StatementMemory(services.memory(), state.settings(), activity);
+        transaction.onLongWait(memory::park);
         this.prepared = new PreparedStatements(services.memory(), memory);
 
         this.plans = new KeptPlans(services, state);

@@ -95,7 +95,7 @@ final class StatementMemory {
         return hasRoom;
     }
 
-    /** For a wait for the client, which may be long. What it holds then counts as kept, for which nobody waits. */
+    /** For a wait for the client or for a lock, which may be long. What it holds then counts as kept, for which nobody waits. */
     void park() {
         long bytes = parkedBytes + heldBytes / SHARE_LEFT_TO_KEEP;
         if (!Use.STATEMENTS.isSmall(heldBytes) && parked.tryResize(bytes)) {

@@ -34,8 +34,8 @@ public final class Locks implements AutoCloseable {
     private static final Duration FIRST_CHECK = Duration.ofMillis(10);
     private static final Duration LONGEST_CHECK = Duration.ofMillis(250);
 
-    /** A table's new writers are not kept out while the one who bars them waits longer for somebody else. */
-    private static final Duration LONGEST_BARRED_WAIT = Duration.ofMillis(200);
+    /** After so long, a waiter stops keeping others waiting, by its bar or by its statement's memory. */
+    private static final Duration LONG_WAIT = Duration.ofMillis(200);
 
     /** For so long it goes on giving way to others, and asking for the same locks again. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -220,8 +220,9 @@ public final class Locks implements AutoCloseable {
         if (limit.isPositive() && waited.compareTo(limit) >= 0) {
             throw LOCK_NOT_AVAILABLE.error("canceling statement due to lock timeout");
         }
-        if (waited.compareTo(LONGEST_BARRED_WAIT) >= 0) {
+        if (waited.compareTo(LONG_WAIT) >= 0) {
             liftBar();
+            context.session().transaction().noteLongWait();
         }
     }
 

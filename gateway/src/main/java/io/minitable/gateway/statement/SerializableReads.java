@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.core.ClusterVersion;
+import io.minitable.core.Gate;
 import io.minitable.core.SqlState;
 import io.minitable.query.execute.ReadSettings;
 import io.minitable.query.fetch.BlockSnapshot;
@@ -17,15 +19,15 @@ import java.util.stream.Stream;
  * stay as it is until then.
  */
 final class SerializableReads {
+    private static final String FEATURE = "a SERIALIZABLE read after a write";
+
     private SerializableReads() {}
 
-    /** Locks the query's tables, if the transaction is such a one. Call it before the query takes its snapshot. */
+    /** Locks the query's tables, if the transaction is such a one. Even a query of a sample may read the source. Call it before the query takes its snapshot. */
     static void lock(StatementContext context, Relation query, ReadSettings reads) {
         Transaction transaction = context.session().transaction();
         BlockSnapshot snapshot = transaction.snapshot();
-        if (snapshot == null
-                || !transaction.isSerializable()
-                || reads.sample() != null
+        if (!transaction.isSerializable()
                 || reads.readAt().isPresent()
                 || context.held().due().values().stream()
                         .allMatch(written -> TemporaryName.is(written.table().name()))) {
@@ -40,13 +42,17 @@ final class SerializableReads {
                 .sorted(Comparator.comparing(Catalog.Table::name))
                 .toList();
         for (Catalog.Table table : tables) {
-            if (snapshot.hasBegun() || table.isHistory()) {
+            if ((snapshot != null && snapshot.hasBegun()) || table.isHistory()) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(
                         "at the isolation level SERIALIZABLE, \"" + table.name()
                                 + "\" cannot be read at this point after a write",
                         "Nothing was written. Put a COMMIT after the write, or use READ COMMITTED.");
             }
-            context.session().require(Privilege.WRITER, "a SERIALIZABLE read after a write");
+            context.session().require(Privilege.WRITER, FEATURE);
+            ClusterVersion version = context.services().cluster().version();
+            if (!Gate.TRANSACTION_LOCKS.isOpenAt(version)) {
+                throw version.refusalOf(FEATURE, Gate.TRANSACTION_LOCKS.since());
+            }
             locks.lockTableToRead(context, table);
         }
     }

@@ -94,6 +94,7 @@ public final class Transaction {
 
     private final Committer committer;
     private HeldBlock held;
+    private Runnable onLongWait = () -> {};
 
     /** Whether the statement that is running is known to be the last before the client is told that the server is ready. */
     private boolean isLastStatement;
@@ -117,6 +118,15 @@ public final class Transaction {
         if (bytes > FEW_SETTINGS_BYTES) {
             settingsMemory.require(bytes, "settings and savepoints");
         }
+    }
+
+    /** The task runs now and then while a statement waits long for a lock. It lets go of what the lock's holder may need. */
+    public void onLongWait(Runnable task) {
+        onLongWait = task;
+    }
+
+    void noteLongWait() {
+        onLongWait.run();
     }
 
     public Status status() {

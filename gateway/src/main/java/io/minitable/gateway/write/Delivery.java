@@ -131,6 +131,10 @@ final class Delivery {
             }
             return true;
         } catch (KeyLockedException _) {
+            if (revision instanceof RowChanges) {
+                // Its rows will have changed by then, and it must not keep its turn on a key while it waits.
+                throw new Overtaken(1);
+            }
             return false;
         }
     }
