@@ -57,6 +57,8 @@ specification that it was built to. None of them is in this repository.
 - [Writes through SQL](sql-writes.md)
 - [Atomic commits in place of ordered ones](atomic-commits.md)
 - [Locks where PostgreSQL takes them](transaction-locks.md)
+- [A name has its meaning for an interval of timestamps](intervals-of-names.md)
+- [Admitting commits](admitting-commits.md)
 - [A commit's part on a tablet](commit-parts.md)
 - [Locks that outgrow the heap, and a reload's timestamps](locks-on-disk.md)
 - [A commit whose home has lost its history](lost-homes.md)
@@ -153,6 +155,7 @@ specification that it was built to. None of them is in this repository.
 - [Judging by cell, and the rate `best`](judging-by-cell.md)
 - [Intervals from halves of the sample](intervals-from-halves.md)
 - [One gate for the bounds that a figure may have](allowed-bounds.md)
+- [Which DuckDB, and how much of it](duckdb-allow-list.md)
 - [`auto` and `best` on unseen questions, in Superset, and under dashboards](unseen-questions-and-superset.md)
 - [Estimates from samples by site](estimates-by-site.md)
 - [Columns generated from the key](generated-columns.md)

@@ -1,6 +1,6 @@
 # Status
 
-Each target, its latest figure, and the commit that it was measured on. Most of the source's figures are from before [the limits on overload](overloaded-servers.md), whose cost without faults is not known. † marks a figure from before 0.5.0, which has not been measured again.
+Each target, its latest figure, and the commit that it was measured on. **All the tables are of 0.6.0 or before.** The locks of transactions, the caches' budget and DuckDB's fewer optimizers have since cost speed, as "Open" says. Most of the source's figures are from before [the limits on overload](overloaded-servers.md), whose cost without faults is not known. † marks a figure from before 0.5.0, which has not been measured again.
 
 ## Dashboards
 
@@ -65,13 +65,21 @@ PostgreSQL confirmed 125 answers of the 0.01% sample. The larger samples were no
 
 ## Open
 
-The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md) list the open bugs. [A review](promises-and-tests-of-0.6.md) lists all that is weaker than in 0.5.0. **Eleven of its rows have no reason that shows why they must be.**
+The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md) list the open bugs. [A review](promises-and-tests-of-0.6.md) lists all that is weaker in 0.6.0 than in 0.5.0.
 
-**Losses and wrong answers.** None is known that has a fix left to try.
+**Losses and wrong answers.**
 
-- While a controller of 0.5 leads during an upgrade, a reload can give its rows a `_commit_ts` below watermarks that lacked them. [That release's commands cannot prevent it](locks-on-disk.md). No test shows it.
-- Limits of the design, each with its argument: [biased picks among near ties](near-ties.md), [restored former servers](bugs/former-servers-serve-an-idle-client.md), [clocks that all stand still](bugs/clocks-that-all-stand-still.md), a [commit's lost home](lost-homes.md) that no node notices,
-  and [faulty memory](lifetimes.md), which a replica's derived columns and time indexes keep with no limit.
+- Estimates: [the bias of groups without a sampled row, and a giant among JSON numbers](allowed-bounds.md). No fix was built. A percentile across sites at a fixed rate has only a notice.
+- A sum of nothing but `-0` shows `0`. Times of a history that are taken while dates are wrong for over a minute stay mislabelled.
+- Under `SERIALIZABLE`, [a gateway that stands still at one instant](bugs/rows-that-postgresql-would-lock.md) could let a write skew through. That is by reading.
+- Limits of the design, each with its argument: [biased picks among near ties](near-ties.md), [restored former servers](bugs/former-servers-serve-an-idle-client.md), [clocks that all stand still](bugs/clocks-that-all-stand-still.md), a [commit's lost home](lost-homes.md) that no node notices, and [faulty memory](lifetimes.md).
+
+**What the fixes of 0.7 have cost.**
+
+- [Locks](transaction-locks.md#what-it-costs): blocks run at about half their rate, and four pgbench clients no longer fail. Single writes and small commits were a fifth slower in the one calm pair, and need a calm run.
+- [DuckDB's allow-list](duckdb-allow-list.md): filtered joins and subqueries on the source take 2 to 3 times as long, and a top list for each group 12 times.
+- The caches' budget: perhaps 8% of a sample server's CPU for a repeat, on crowded cores. [Admitting commits](admitting-commits.md) and the check of rights at the commit are not timed.
+- A rename needs every tablet of its table. If a gateway is cut off together with tablet servers during a change of names, that change and its watermarks wait until it returns or is drained.
 
 **Next, for the main job.**
 
@@ -86,55 +94,34 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 - A paused tablet server costs about 80 ms more than on 0.5.0, and the slowest write at a zone's loss takes 1.1 to 1.3 s, for 0.6 to 1.1.
 - Saturated servers take fewer writes than they did, and point reads wait with them. Bulk loads on crowded cores have not been timed since.
 - Writes through SQL had a p99 of 1 to 10 s in the two minutes after a start, on 0.5.0 too.
-- Until `finish_upgrade`, a reload holds its table's watermark.
 - A repeated trend of a history takes 23 to 32 ms, where it took 8 to 11 before each answer was checked against its times' counts.
 - In the benchmark of catching up, the median write takes 12.5 ms, where it took 4.5 before sockets were read in turns.
 - The exchange's limit of 8 million values has not been compared with another. No real cluster has used the relays of tails, or run long enough to renew a kept result.
 
-**Features.** [An independent user](old-scripts-and-first-users-of-0.6.md#the-first-use) (a model) has tried all three, and lists four small faults.
+**Transactions and commits.**
 
-- [Histories](table-history.md): copying a time raised the live age p99 from 24 ms to 44 to 62, and the lower default pace since then has not been timed. Figures over several times have no bounds, and a join of two times runs on the gateway.
-- [Unsampled columns](unsampled-columns.md): exact counts of 60 kB rows take 11 times as long as those of narrow ones.
-- [Applications](ordinary-applications.md): a block cannot use a table that it has altered, or add a key to one with rows. They have met no fault while they ran. Four pgbench clients at scale 1 fail 65% of their transactions with `40001`.
-- The Java engine on tablets is not begun.
+- `ROLLBACK TO` keeps row locks. A write that goes row by row cannot be withdrawn from its wait. Two `UPDATE`s of keys in blocks often deadlock.
+- A block cannot use a table that it has altered. A query string still commits early at DDL. A revoked writer's idle transaction keeps its locks.
+- Under 100 clients that all pass the limit, a bystander's write took 12.7 s, and staged parts stayed for 15 s. Stored outcomes can fill a heap. On full disks a follower's drain once stalled for 30 s.
+- Exact reads wait for a large commit's drain. `merge_tablet` waits for as long as large loads follow each other. After ten minutes of silence, a Java commit in doubt releases its keys.
+- Not traced: recoveries of 58 to 70 s on saturated cores, and a sweep of expired rows beside a block's `RESET (ttl)`.
 
-**Commits.**
-
-- Exact reads wait for a large commit's drain, and time out behind one of many millions of rows. More than 64 MB of sampled changes for one sample server hold the watermark, for a time that was not measured.
-- A lone write only polls for a locked key, and can starve. [A remedy](checking-commits.md#the-finds) is untried.
-- `merge_tablet` waits for as long as large loads follow each other. A query string still commits early at DDL and at `UPDATE … RETURNING`.
-- Not traced: one `40001` of a `REPEATABLE READ` block without a fault, nine `26000`s of psycopg's batches after timeouts, and NULL bounds beside small commits during a warm-up.
-
-**Known issues without a `@KnownBug` test:** a reload beside a controller of 0.5, a starved follower that is needed, most needless refusals under `auto`, the waits for the controllers other than a fence's, and a starved lone write.
-
-**Limits in the manual that stand in for a fix:** fences without controllers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, and a death and a restart without controllers.
-
-**Leads, by reading:** a recall does not carry over `columns_added_version`, which `RivalColumns` and `ColumnPlaces` read. A large reader that lets go of its pins may starve. A correlated `IN` of several columns looks quadratic.
-Old nodes that are silent for 3 s count as stopped, so a paused cluster of 0.4 can have its version raised. A constant that only DuckDB computes narrows no keys inside `OR`. Many aggregates with `FILTER` still cost their square on the source.
+**Known issues without a `@KnownBug` test:** a history's wrong dates and its row of exactly 1 MB, a paused old cluster whose version is raised, quotas beside a silent gateway, the cut-off gateway above,
+a starved follower that is needed, most needless refusals under `auto`, the waits for the controllers other than a fence's, and a starved single write from Java.
 
 **Checks.**
 
-- **`.ci/run` has not passed on the last code.** On a clean clone of e8e63cd5 it took 44 minutes, for a limit of 40, and [five tests failed](time-of-the-tests.md#the-second-run-and-why-the-parts-now-go-in-pairs). One was a fault of the client, which b1dd9add mends.
-  Four are put down to a load average of about 200, without a trace. Fewer tests now run at once, and that arrangement has not run whole.
-- On b1dd9add these passed: the lints and the build of a clean clone, the client's tests, all of the simulator's, the five that had failed, and eight of the nine classes of `load`. The ninth, `TableHistoryTest`, was stopped by the clock, and had passed on e8e63cd5.
-- The roll from 0.5.0, back and forward again kept all of 6,626 writes on that code.
-- 400 new simulator seeds passed on it, and 654 on earlier commits since 91271f74, where 10,000 are wanted.
-- [An independent tester](checking-the-promises-of-0.6.md) (a model) found one wrong answer, which is mended: a query string that a rival's `ALTER TABLE` split. Its second pass, on 559c96fa, had 55 faults and no find, but few of them for watermarks and histories.
-  Nobody else has checked the same mend for `COPY` (7e4ea043) on real processes, or b1dd9add.
-- [184 of 209 scripts of earlier bugs](old-scripts-and-first-users-of-0.6.md) ran, most of them before the last changes, and showed no regression. 25 did not run. Five did not pass:
-  `cancelled-write-lands-after-the-next-statement` has lost its trigger, `known-a1-b2-old-replicas-answer-after-a-force` has its force refused, `large-delete-deletes-twice-after-a-kill` ran out of time,
-  and the set-ups of `safe-to-stop-counts-a-full-disk` and `safe-to-stop-forgets-that-it-relays` failed on starved cores.
-- The demo, the README's SQL and the release archive worked from a fresh clone of 559c96fa.
-- `IdleResultsTest` can run out of its 3 s under load. `PromisesTest` failed once on a `SIGTERM` that it does not send, and no cause was found.
-- The tester saw small commits wait 30 to 100 s behind large ones when CPU was short, and ordinary elections log that a table "may lack" rows. Neither is traced.
-- The source has 281,000 lines, from 245,000 at 0.5.0.
+- Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends and 3 in the estimates' new gate. Each round of mends has had a new wrong answer, and **the last has had no tester.**
+- The judge of pairs of transactions beside PostgreSQL has not had its 10,000 pairs, and the simulator not its 10,000 seeds. Checked dashboards have not run beside the new commits.
+- Nobody else has compared the changed tests with those of 0.6.0. Some new tests of limits, histories and lock waits were not seen to fail without their fixes.
+- Nothing has run on more than one machine since 0.6.0.
 
 **Smaller leads, from before 0.5.0.** They have not been checked against the new read path.
 
 - New distinct counts of uuids or dense ids, new percentiles of floats, windows on unordered times and exact sums of quotients were 1.5 to 5 times as slow as at e1e024f7 or de489e6b.
 - A side whose every row changes, and later rounds with new bounds, scan at each repeat. A repeated statement is parsed and bound again.
 - Once, after a restart, the 1% sample was not ready and 120 panels were missed.
-- A sample server's caches are bounded by their settings, but are outside the memory account. So are the keys of a join's look-ups.
+- The keys of a join's look-ups are outside the memory account.
 - While samples are stuck, a read of the source under `auto` has no watermark, so another connection's later read of a sample can be older.
 - A percentile of rows across sites has no bounds. A backfill or an audit by small or scattered sites reads the whole table. Samples by site have not run above 3 million pages, and the checker covers their rows, not their estimates.
 - At 1,000 simulated servers the controllers' loop is [36% busy](../docs/scale.md#simulated). Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table.

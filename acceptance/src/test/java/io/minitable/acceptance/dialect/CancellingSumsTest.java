@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -108,5 +109,19 @@ class CancellingSumsTest extends BesidePostgres {
     private static String expanded(String sql) {
         return sql.replace("#", "((id + 1e18) / 2.0 * (1 - id % 2 * 2))")
                 .replace("@", "(((id % 2 * 2 - 1) * 100000 + 1) / 3.0)");
+    }
+
+    @Test
+    @KnownBug(value = "a sum of floats starts from 0", failsWith = "the sum of -0")
+    void aSumOfNegativeZerosIsNegative() throws SQLException {
+        TestCluster.shared()
+                .execute(
+                        "CREATE TABLE zeros (id integer PRIMARY KEY, x float8); INSERT INTO zeros VALUES (1, '-0'), (2, '-0')");
+
+        try (Pair pair = connect()) {
+            assertThat(TestCluster.query(pair.actual(), "SELECT sum(x)::text FROM zeros"))
+                    .as("the sum of -0")
+                    .containsExactly(List.of("-0"));
+        }
     }
 }
