@@ -121,8 +121,10 @@ public final class PushFiltersDown {
                 left.add(condition);
             } else if (!keepsLeft && avoids(condition, join.left())) {
                 right.add(condition);
+            } else if (keepsLeft || keepsRight) {
+                above.add(condition);
             } else {
-                (keepsLeft || keepsRight ? above : on).add(condition);
+                on.add(asEquality(condition, join));
             }
         }
         if (!keepsLeft && !keepsRight) {
