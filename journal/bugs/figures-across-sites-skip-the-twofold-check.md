@@ -11,3 +11,5 @@
 **Cost.** Each grouping set, up to eight, aggregates the sample by site again. That was not timed. A distinct count of under about a dozen sampled sites is NULL without its bounds.
 
 **Test.** The section `sites` of `EstimatesGateTest`, and `SitesTest.inAGroupItIsNullAndTheOthersAreShown`.
+
+**A remnant,** also found by an independent tester (a model). The mean of each host's `avg` or `max` of counts, and the sum of each host's `array_length(array_agg(…))`, were a fifth of the truth. A mean was checked only if its operand was a plain total, and a large site's list was taken unscaled from the sample of rows. Now `Figures.isSteady` lists the aggregates that do not grow with a site. A mean of any other is checked, unless it is a ratio, and the sample of rows stands in only for those and for totals. These forms have no high bound, so they are refused on even sites too. The test is `UnseenRowsTest.aSitesSizeIsCheckedHoweverItIsComputed`.

@@ -11,3 +11,5 @@
 **Cost.** `best` refuses counts of rows that a join or a series of stored length repeats within a group, and percentiles of rows across sites.
 
 **Test.** The sections `sites` and `giants` of `EstimatesGateTest`. The section `even` has the forms that must still be answered.
+
+**A remnant,** also found by an independent tester (a model). One JSON number or array size let a whole amount pass, so `sum(length(body) + cardinality(tags))` was a tenth of the truth. Now every operand must be such a number or a constant, and a number that the query puts into JSON must come from stored ones without outliers, through aggregates too. A condition is passed over only if it chooses between the whole amount and nothing. So `best` also refuses a `CASE` that picks between two JSON numbers by another column. The test is `UnseenRowsTest.aJsonNumberDoesNotVouchForOtherOperands`.

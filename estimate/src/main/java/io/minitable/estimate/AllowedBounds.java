@@ -1,6 +1,8 @@
 package io.minitable.estimate;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -9,6 +11,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
@@ -77,30 +80,78 @@ final class AllowedBounds {
                 };
     }
 
-    /** Whether it is made of numbers that the source keeps no tail of, and no stored number reaches it by any path. */
+    /**
+     * Whether it is made of nothing but constants and numbers that the source keeps no tail of. A query may put other numbers into JSON and take them
+     * out again, so those must be stored ones without outliers.
+     */
     private boolean isUntracked(Scalar amount) {
+        List<Scalar> origins = originsOf(List.of(unfiltered(amount)));
+        if (origins.isEmpty() || !origins.stream().allMatch(this::hasNoTail)) {
+            return false;
+        }
         Map<Scalar, StoredColumn> stored = storedNumbers();
-        Set<Scalar> parts =
-                dependencies.get().of(List.of(amount), part -> part.type().is(PgType.BOOL) || hasNoTail(part));
-        List<Scalar> origins = parts.stream().filter(this::hasNoTail).toList();
-        // A query may put stored numbers into JSON, and take them out again.
-        List<Boolean> areEven =
-                dependencies
-                        .get()
-                        .of(origins, part -> part.type().is(PgType.BOOL) || part instanceof Aggregate)
-                        .stream()
-                        .filter(stored::containsKey)
-                        .map(stored::get)
-                        .map(this::hasNoOutliers)
+        List<Scalar> packed = Streams.stream(
+                        Traverser.<Scalar>forGraph(part -> isCountOfTimes(part) ? List.of() : operandsOf(part))
+                                .breadthFirst(origins))
+                .filter(part -> Numbers.isNumber(part.type()))
+                .toList();
+        return originsOf(packed).stream()
+                .allMatch(origin ->
+                        hasNoTail(origin) || (stored.containsKey(origin) && hasNoOutliers(stored.get(origin))));
+    }
+
+    /** Where the values come from, constants aside: numbers without a tail, and whatever has no operands. */
+    private List<Scalar> originsOf(List<Scalar> values) {
+        return Streams.stream(Traverser.<Scalar>forGraph(part -> hasNoTail(part) ? List.of() : operandsOf(part))
+                        .breadthFirst(values))
+                .filter(part -> hasNoTail(part) || (operandsOf(part).isEmpty() && !(part instanceof Constant)))
+                .toList();
+    }
+
+    /** What only picks or orders the rows of an aggregate or a window is not among them. */
+    private List<? extends Scalar> operandsOf(Scalar value) {
+        return value instanceof Aggregate || value instanceof Window
+                ? Aggregates.functionOf(value).arguments()
+                : dependencies.get().partsOf(value);
+    }
+
+    /** Without the conditions that choose between the whole amount and nothing. Any other condition may make an outlier. */
+    private Scalar unfiltered(Scalar amount) {
+        List<? extends Scalar> sources = switch (amount) {
+            case Variable column ->
+                operandsOf(column).stream()
+                        .filter(source -> !source.equals(column))
+                        .distinct()
                         .toList();
-        return !origins.isEmpty() && Collections.disjoint(parts, stored.keySet()) && !areEven.contains(false);
+            case Cast cast when Numbers.isNumber(cast.value().type()) -> List.of(cast.value());
+            case Call choice
+            when choice.name().equals("case") ->
+                Logic.resultsOf(choice.arguments()).stream()
+                        .filter(result -> !isNothing(result))
+                        .toList();
+            default -> List.<Scalar>of();
+        };
+        return sources.size() == 1 ? unfiltered(sources.getFirst()) : amount;
+    }
+
+    private static boolean isNothing(Scalar value) {
+        return value instanceof Cast cast
+                ? isNothing(cast.value())
+                : value instanceof Constant constant
+                        && (constant.value() == null
+                                || (constant.value() instanceof Number number && number.doubleValue() == 0));
+    }
+
+    private boolean isCountOfTimes(Scalar value) {
+        return value instanceof Aggregate count
+                && count.name().equals("count")
+                && Trees.scans(query).stream().anyMatch(Relation.Scan::isOfHistory);
     }
 
     /** What is taken out of JSON, the size of an array, or how many times of a history have a key. */
     private boolean hasNoTail(Scalar value) {
         return switch (value) {
-            case Aggregate count ->
-                count.name().equals("count") && Trees.scans(query).stream().anyMatch(Relation.Scan::isOfHistory);
+            case Aggregate _ -> isCountOfTimes(value);
             case Call call when SIZES_OF_ARRAYS.contains(call.name()) -> true;
             case Call _, Cast _ -> value.children().stream().anyMatch(AllowedBounds::isJson);
             default -> false;

@@ -55,13 +55,13 @@ final class Extrapolation extends Companions {
 
     /** Whether it is a total or a mean in which a site counts by its size. The mean of the sites' own means or shares is not. */
     static boolean weighsSitesBySize(Aggregate function, Lineage rows, List<Scalar> shared, Scaling scaling) {
+        Figures figures = scaling.inquiry().figures();
         return Exposure.of(function, rows, shared, scaling) == Exposure.LARGE_SITES
                 && (ScaleAggregates.TOTALS.contains(function.name())
                         || (function.name().equals("avg")
                                 && (!rows.key().isUniqueWithin(shared)
-                                        || scaling.inquiry()
-                                                .figures()
-                                                .isTotal(function.arguments().getFirst()))));
+                                        || figures.isTotal(function.arguments().getFirst())
+                                        || figures.mayGrow(function.arguments().getFirst()))));
     }
 
     /** Whether both bounds lie between half and twice the estimate. An open one does not. */

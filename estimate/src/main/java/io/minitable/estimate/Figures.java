@@ -1,6 +1,8 @@
 package io.minitable.estimate;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.rewrite.Aggregates;
@@ -261,6 +263,37 @@ final class Figures {
             case Call call when !onlyFormats(call) && !Set.of("+", "-", "case").contains(call.name()) -> false;
             default -> !operands.isEmpty() && operands.stream().allMatch(operand -> isTotal(operand, visited));
         };
+    }
+
+    /** Whether it may grow with its group. Any aggregate or window may, except in a ratio, unless it is known to stay among its operands' values. */
+    boolean mayGrow(Scalar figure) {
+        return Streams.stream(Traverser.<Scalar>forGraph(this::amountsIn).breadthFirst(figure))
+                .anyMatch(part -> (part instanceof Aggregate || part instanceof Window)
+                        && !isSteady(Aggregates.functionOf(part)));
+    }
+
+    private List<? extends Scalar> amountsIn(Scalar value) {
+        return switch (value) {
+            case Scalar _ when value.type().is(PgType.BOOL) -> List.of();
+            case Variable column ->
+                definitionOf(column).or(() -> Optional.ofNullable(groupKeys.get(column))).stream()
+                        .toList();
+            case Subquery rows -> rows.relation().columns();
+            case Window window -> window.function().children();
+            case Call ratio
+            when ratio.name().equals("/") && mayGrow(ratio.arguments().getLast()) -> List.of();
+            default -> value.children();
+        };
+    }
+
+    /** Whether its value does not depend on how many rows it has, but for chance. */
+    static boolean isSteady(Aggregate function) {
+        String name = function.name();
+        return name.equals("avg")
+                || picksFromGroup(name)
+                || PICKING.contains(name)
+                || Aggregates.SPREADS.contains(name)
+                || Aggregates.quantileOf(function).isPresent();
     }
 
     /**

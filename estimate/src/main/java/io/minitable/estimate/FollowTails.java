@@ -390,6 +390,11 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return new Project(bySite.input(), columns);
     }
 
+    /** Whether a share of a site's rows tells its figure, scaled or as it is. It does not tell a list, which is as long as the site. */
+    private static boolean isToldByFewRows(Aggregate figure) {
+        return ScaleAggregates.TOTALS.contains(figure.name()) || Figures.isSteady(figure);
+    }
+
     /** The large sites, with estimates for their aggregates. */
     private Followed sites(Aggregation bySite, Followed input, Set<Variable> outer) {
         var aggregates = new Aggregates(variables);
@@ -403,24 +408,27 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         List<Binding> columns = new ArrayList<>(Binding.passThrough(Binding.variables(keys)));
         Set<Variable> rough = new HashSet<>();
         for (Binding column : bySite.aggregates()) {
-            widened((Aggregate) column.value(), input).ifPresent(figure -> {
-                Variable seen = aggregates.add(figure);
-                Scalar scaled = Numbers.stored(
-                        Reals.times(seen, weight), column.variable().type());
-                // Values that hardly repeat grow with the rows, and others have mostly been seen.
-                Scalar total = figure.distinct()
-                        ? Numbers.choice(
-                                Reals.compare(Reals.plus(seen, seen), ">", Reals.plus(size, Numbers.real((double)
-                                        ThinGroups.ROWS))),
-                                scaled,
-                                seen)
-                        : scaled;
-                columns.add(
-                        new Binding(column.variable(), ScaleAggregates.TOTALS.contains(figure.name()) ? total : seen));
-                if (!column.value().equals(Aggregates.countRows(null))) {
-                    rough.add(column.variable());
-                }
-            });
+            widened((Aggregate) column.value(), input)
+                    .filter(FollowTails::isToldByFewRows)
+                    .ifPresent(figure -> {
+                        Variable seen = aggregates.add(figure);
+                        Scalar scaled = Numbers.stored(
+                                Reals.times(seen, weight), column.variable().type());
+                        // Values that hardly repeat grow with the rows, and others have mostly been seen.
+                        Scalar total = figure.distinct()
+                                ? Numbers.choice(
+                                        Reals.compare(
+                                                Reals.plus(seen, seen), ">", Reals.plus(size, Numbers.real((double)
+                                                        ThinGroups.ROWS))),
+                                        scaled,
+                                        seen)
+                                : scaled;
+                        columns.add(new Binding(
+                                column.variable(), ScaleAggregates.TOTALS.contains(figure.name()) ? total : seen));
+                        if (!column.value().equals(Aggregates.countRows(null))) {
+                            rough.add(column.variable());
+                        }
+                    });
         }
         Relation large = new Filter(
                 new Aggregation(input.relation, keys, List.of(), aggregates.bindings()),

@@ -1,5 +1,6 @@
 package io.minitable.estimate;
 
+import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.estimate.Probe.Test;
 import io.minitable.rpc.cluster.KeptTimes;
@@ -17,8 +18,11 @@ import io.minitable.sql.tree.Table;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Judges conditions that pick sampled rows by their keys. A key outside the sample says nothing about its row. */
 final class Lookups {
@@ -32,19 +36,51 @@ final class Lookups {
         if (!(input instanceof Scan scan && scan.table() instanceof Table.Stored stored) || scan.hasSitesOfAnySize()) {
             return false;
         }
-        KeySelection selection = KeySelection.of(
-                stored.schema(), scan.columns(), stored.isHistory() ? atOneTime(scan, conditions) : conditions);
-        if (!selection.isPoints() || selection.ranges().isEmpty()) {
-            return false;
-        }
-        long sampled = selection.keys().stream()
-                .map(key -> stored.isHistory() ? KeptTimes.sourceKeyOf(key) : key)
-                .filter(key -> rate.hashes().contains(key.hash()))
-                .count();
-        if (sampled < Math.min(selection.ranges().size(), ThinGroups.ROWS)) {
+        Set<Key> keys = (stored.isHistory()
+                        ? sourceKeysNamedBy(conditions, scan, stored)
+                        : keysNamedBy(conditions, scan, stored))
+                .orElse(Set.of());
+        long sampled =
+                keys.stream().filter(key -> rate.hashes().contains(key.hash())).count();
+        if (sampled < Math.min(keys.size(), ThinGroups.ROWS)) {
             throw Refusal.KEY_OUTSIDE_SAMPLE.error();
         }
-        return sampled == selection.ranges().size();
+        return !keys.isEmpty() && sampled == keys.size();
+    }
+
+    private static Optional<Set<Key>> keysNamedBy(List<Scalar> conditions, Scan scan, Table.Stored table) {
+        KeySelection selection = KeySelection.of(table.schema(), scan.columns(), conditions);
+        return selection.isPoints() ? Optional.of(Set.copyOf(selection.keys())) : Optional.empty();
+    }
+
+    /** The keys of a history's source that the conditions name, together or in every alternative of one of them. */
+    private static Optional<Set<Key>> sourceKeysNamedBy(List<Scalar> conditions, Scan history, Table.Stored table) {
+        Optional<Set<Key>> named = keysNamedBy(atOneTime(history, conditions), history, table);
+        if (named.isPresent()) {
+            return named.map(keys -> keys.stream().map(KeptTimes::sourceKeyOf).collect(Collectors.toSet()));
+        }
+        List<Scalar> common = conditions.stream()
+                .filter(condition -> !Logic.isCall(condition, "or"))
+                .toList();
+        return conditions.stream()
+                .filter(condition -> Logic.isCall(condition, "or"))
+                .flatMap(choice -> sourceKeysNamedByEach(choice.children(), common, history, table).stream())
+                .findFirst();
+    }
+
+    private static Optional<Set<Key>> sourceKeysNamedByEach(
+            List<Scalar> alternatives, List<Scalar> common, Scan history, Table.Stored table) {
+        Set<Key> keys = new HashSet<>();
+        for (Scalar alternative : alternatives) {
+            List<Scalar> conditions = new ArrayList<>(Scalars.conjuncts(alternative));
+            conditions.addAll(common);
+            Optional<Set<Key>> named = sourceKeysNamedBy(conditions, history, table);
+            if (named.isEmpty()) {
+                return named;
+            }
+            keys.addAll(named.get());
+        }
+        return Optional.of(keys);
     }
 
     /** A key of a history's source is sampled at all times or at none, so any time stands for those that are asked for. */

@@ -283,7 +283,9 @@ final class RowAggregates {
                         || operator instanceof Relation.Windowing
                         || operator instanceof Relation.SetOperation)
                 .count();
-        if (steps <= 1) {
+        Figures figures = scaling.inquiry().figures();
+        if (steps <= 1
+                || total.arguments().stream().anyMatch(amount -> figures.mayGrow(amount) && !figures.isTotal(amount))) {
             return Logic.FALSE;
         }
         Scalar size = Reals.call("abs", total.arguments().getFirst());
