@@ -15,3 +15,5 @@
 **What is left.** An operator who cuts `_commit_ts` out of the file, against the note, replaces whole rows.
 
 **Test.** `ImportTest.salvagedRowsReplaceOnlyTheColumnsThatTheyHave`.
+
+**The first fix lost values.** An independent tester (a model) gave it JSON Lines, whose first line then decided the columns of all, and a repeated new key, whose first row won. It now serves only CSV, and the last row wins (`ImportTest.aDumpWithCommitTimestampsLosesNoFieldAndNoLaterVersion`).

@@ -89,6 +89,20 @@ class ImportTest {
     }
 
     @Test
+    void aDumpWithCommitTimestampsLosesNoFieldAndNoLaterVersion() throws IOException, SQLException {
+        Path versions = Files.writeString(folder.resolve("versions.csv"), "_commit_ts,url,status\n7,a,200\n8,a,404\n");
+        Path lines = Files.writeString(folder.resolve("lines.jsonl"), """
+{"_commit_ts": 7, "url": "b", "status": 200}
+{"_commit_ts": 7, "url": "c", "status": 200, "page_title": "late"}
+""");
+
+        assertThat(run(versions, "--replace")).as("%s", output).isZero();
+        assertThat(run(lines, "--replace")).as("%s", output).isZero();
+        assertThat(cluster.query("SELECT url, status, page_title FROM " + table + " WHERE url <> 'b' ORDER BY 1"))
+                .containsExactly(Arrays.asList("a", "404", null), List.of("c", "200", "late"));
+    }
+
+    @Test
     void salvagedRowsReplaceOnlyTheColumnsThatTheyHave() throws IOException, SQLException {
         cluster.execute("INSERT INTO " + table + " VALUES ('a', 'unsampled', 1, NULL, 200)");
         String header = "\"_commit_ts\",\"url\",\"score\",\"status\"\n";

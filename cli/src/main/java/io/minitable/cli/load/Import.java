@@ -51,7 +51,11 @@ final class Import {
             rows.notes().forEach(notes);
             var spelling = new Spelling(options, target, rows::place);
             var first = rows.next();
-            if (replaces && first != null && first.containsKey(target.columns().size())) {
+            // Only a header gives all rows the same columns.
+            if (replaces
+                    && format == FileFormat.CSV
+                    && first != null
+                    && first.containsKey(target.columns().size())) {
                 return new SalvagedRows(target, spelling, first.keySet()).write(connection, first, rows);
             }
             // Until the copy has ended, closing the connection abandons it.

@@ -41,11 +41,12 @@ final class SalvagedRows {
     /** In one transaction block, so a bad file writes nothing. Returns the number of rows. */
     long write(Connection connection, Map<Integer, Value> first, RowSource rest) throws IOException, SQLException {
         List<Integer> all = Stream.concat(cells.stream(), key.stream()).toList();
-        String insertion = "INSERT INTO %s (%s) VALUES (%s) ON CONFLICT DO NOTHING"
+        String insertion = "INSERT INTO %s (%s) VALUES (%s) ON CONFLICT %s"
                 .formatted(
                         target.sqlName(),
                         each(all, "", ", "),
-                        all.stream().map(_ -> "?").collect(joining(", ")));
+                        all.stream().map(_ -> "?").collect(joining(", ")),
+                        onRepeatedKey());
         String change = "UPDATE %s SET %s WHERE %s"
                 .formatted(target.sqlName(), each(cells, " = ?", ", "), each(key, " = ?", " AND "));
 
@@ -68,6 +69,20 @@ final class SalvagedRows {
             connection.rollback();
             connection.setAutoCommit(true);
         }
+    }
+
+    /** The last row of a key wins. */
+    private String onRepeatedKey() {
+        return cells.isEmpty()
+                ? "DO NOTHING"
+                : "(%s) DO UPDATE SET %s"
+                        .formatted(
+                                each(key, "", ", "),
+                                cells.stream()
+                                        .map(position -> "%1$s = excluded.%1$s"
+                                                .formatted(Sql.identifier(
+                                                        target.columns().get(position))))
+                                        .collect(joining(", ")));
     }
 
     private String each(List<Integer> positions, String suffix, String separator) {

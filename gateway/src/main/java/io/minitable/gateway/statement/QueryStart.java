@@ -58,7 +58,7 @@ record QueryStart(long micros) {
     void requireIn(BlockSnapshot snapshot) {
         if (snapshot.hasBegun() && snapshot.timestamp() < micros) {
             throw SqlState.SERIALIZATION_FAILURE.error(
-                    "a table, view or column of this query was renamed, replaced or made after this transaction's first read",
+                    "a table, view or column of this query is not in this transaction's snapshot: it was renamed, replaced or made since",
                     "Start the transaction again.");
         }
     }
