@@ -42,6 +42,11 @@ makes other writers wait, and that each statement of one takes a round through t
 - A read takes no lock, so DDL passes an open reader, and a reader passes open DDL.
 - A lone `COPY` locks nothing during its input. If its table is replaced meanwhile, it goes to the new one if that has the same schema, and otherwise fails.
 
+## The tests that had to change
+
+Tests in which a rival ended beside an open block now wait. `OverlappingSessionsTest` ends the block once the rival seems to wait. Its verdict on such scenes is no longer a set of
+allowed values for each row: the whole state must be one that results if the block commits between two of the rival's statements.
+
 ## What it costs
 
 `bench/transactions` with `SECONDS_EACH=4`, on 32 cores, alternating 0.6.0 and the locks, three times each. Other tenants took the host's CPU in the second and third

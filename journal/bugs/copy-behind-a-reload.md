@@ -9,3 +9,5 @@
 **Fix.** It keeps its rows, and gives them to the table that has the name now, if that has the same schema, the user may write to it, and nothing was written. The first fix compared only the columns. The next tester swapped in a table with another key, and got scrambled rows, since they are spooled as bytes.
 
 **Test.** `LockWaitsTest.aCopyThatHasWaitedForATruncationGoesToTheEmptiedTable`.
+
+`OverlappingSessionsTest` found a neighbour. A block that had written to a table and then dropped it got `40001` from its next `COPY`, which looked for rivals' changes in a catalog that had the block's own.

@@ -3,6 +3,8 @@ package io.minitable.acceptance.overlap;
 import static io.minitable.acceptance.overlap.Request.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
 import io.minitable.acceptance.overlap.Actor.Mishap;
 import io.minitable.acceptance.overlap.Actor.Outcome;
 import io.minitable.acceptance.overlap.Request.Kind;
@@ -10,17 +12,21 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Two transactions on the same tables. The first is opened, a third session perhaps changes a definition, and the rival is opened. The
- * rival then ends, before the first or together with it, and the first meets a mishap as it ends.
+ * rival then ends, before the first or together with it, and the first meets a mishap as it ends. If the first is a block, the others may have to wait for its locks.
  *
  * @param definitions statements that leave every value as it is
  * @param delayNanos from the first's last message to the mishap
@@ -91,6 +97,10 @@ record Scene(
                 Actor three = Actor.connect(0, suffix)) {
             setUp(three);
             Actor.Work firstEnd = first.open(one);
+            if (first.isBlock()) {
+                playBesideBlock(firstEnd, one, two, three);
+                return;
+            }
             three.run(definitions.toArray(String[]::new));
             Future<Outcome> ofRival = Actor.start(rival.open(two));
             if (!isRace) {
@@ -104,6 +114,86 @@ record Scene(
             judge(both.getFirst(), both.getLast(), read(three));
             three.run("DROP TABLE a@, b@ CASCADE");
         }
+    }
+
+    private void playBesideBlock(Actor.Work commit, Actor one, Actor two, Actor three) throws Exception {
+        try (Actor definer = Actor.connect(0, one.suffix())) {
+            Future<Outcome> ofDefinitions = Actor.start(() -> definer.run(definitions.toArray(String[]::new)));
+            boolean areDefined = endsSoon(ofDefinitions);
+            Future<Outcome> ofRival = Actor.start(() -> {
+                assertThat(Futures.getUnchecked(ofDefinitions))
+                        .as("the definitions of %s", this)
+                        .isEqualTo(Outcome.DONE);
+                rival.open(two).run();
+            });
+            boolean isRivalFirst = areDefined && !isRace && endsSoon(ofRival);
+            Future<Outcome> ofFirst = Actor.start(commit);
+            LockSupport.parkNanos(delayNanos);
+            three.inflict(mishap, one);
+            Outcome _ = ofFirst.get();
+            three.seeOff(one);
+            Outcome rivals = ofRival.get();
+            two.run("ROLLBACK");
+            judgeBesideBlock(ofFirst.get(), rivals, isRivalFirst, read(three));
+            three.run("DROP TABLE a@, b@ CASCADE");
+        }
+    }
+
+    /** False if it seems to be waiting for a lock. */
+    private static boolean endsSoon(Future<Outcome> work) throws InterruptedException, ExecutionException {
+        try {
+            Outcome _ = work.get(1, TimeUnit.SECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        }
+    }
+
+    /** The block's statements have all run, so the only question is which of the rival's have come after its commit. */
+    private void judgeBesideBlock(Outcome ofFirst, Outcome ofRival, boolean isRivalFirst, Map<String, Integer> after) {
+        String story = "%s and %s left %s in %s".formatted(ofFirst, ofRival, after, this);
+        List<Map<String, Integer>> possibleEffects = switch (ofFirst) {
+            case DONE -> List.of(first.effects());
+            case REFUSED -> List.of(Map.of());
+            case UNKNOWN -> List.of(first.effects(), Map.of());
+        };
+        Set<Map<String, Integer>> allowed = new HashSet<>();
+        boolean mayRivalFail = false;
+        int count = rival.requests().size();
+        for (Map<String, Integer> effects : possibleEffects) {
+            if (ofRival != Outcome.DONE) {
+                allowed.add(new TreeMap<>(Maps.transformEntries(before, effects::getOrDefault)));
+            }
+            for (int early = isRivalFirst ? count : 0; early <= count; early++) {
+                Optional<Map<String, Integer>> end = replay(early, effects);
+                mayRivalFail |= end.isEmpty();
+                end.filter(_ -> ofRival != Outcome.REFUSED).ifPresent(allowed::add);
+            }
+        }
+        assertThat(allowed).as(story).contains(after);
+        if (!mayRivalFail) {
+            assertThat(ofRival).as("the rival: %s", story).isEqualTo(Outcome.DONE);
+        }
+        if (mishap == Mishap.NONE) {
+            assertThat(ofFirst).as("the obstacle could be seen: %s", story).isNotEqualTo(Outcome.UNKNOWN);
+        }
+    }
+
+    /** The state if the block has taken effect behind so many of the rival's statements. Empty if one of those meets a duplicate key. */
+    private Optional<Map<String, Integer>> replay(int early, Map<String, Integer> blockEffects) {
+        Map<String, Integer> state = new TreeMap<>(before);
+        List<Request> requests = rival.requests();
+        for (int place = 0; place < requests.size(); place++) {
+            state.putAll(place == early ? blockEffects : Map.of());
+            Request request = requests.get(place);
+            if (Set.of(Kind.INSERT, Kind.COPY).contains(request.kind())
+                    && request.cells().stream().anyMatch(cell -> state.get(cell) != ABSENT)) {
+                return Optional.empty();
+            }
+            state.putAll(request.effects(state));
+        }
+        state.putAll(early == requests.size() ? blockEffects : Map.of());
+        return Optional.of(state);
     }
 
     private void setUp(Actor actor) throws SQLException {
@@ -135,11 +225,7 @@ record Scene(
         assertThat(erasedLast(first, rival, after) && erasedLast(rival, first, after))
                 .as("rows were erased before the others were written: %s", story)
                 .isTrue();
-        if (first.isBlock() && !isRace && mishap == Mishap.NONE) {
-            assertThat(one.outcome())
-                    .as("the obstacle could be seen: %s", story)
-                    .isNotEqualTo(Outcome.UNKNOWN);
-        }
+
         for (String table : Request.TABLES) {
             List<String> cells = after.keySet().stream()
                     .filter(cell -> cell.startsWith(table) && first.empties(cell) && rival.empties(cell))
@@ -164,9 +250,8 @@ record Scene(
         }
         if (!isRace && one.hasSet(cell)) {
             // A lone UPDATE may have found the row gone, and left it so.
-            values.removeIf(value -> first.isBlock()
-                    || value != ABSENT
-                    || first.requests().getFirst().kind() != Kind.UPDATE);
+            values.removeIf(
+                    value -> value != ABSENT || first.requests().getFirst().kind() != Kind.UPDATE);
         }
         if (one.outcome() != Outcome.REFUSED && !hasLostKey(cell)) {
             values.addAll(asked(first, cell));

@@ -167,7 +167,7 @@ public final class CopyIn {
     /** The one that has the name by the newest catalog. */
     private Catalog.Table writableTable() {
         Catalog newest = context.newestCatalog();
-        context.held().requireSameTables(newest);
+        context.held().requireSameTables(context.services().cluster().catalog());
         Catalog.Table current =
                 newest.requireTable(context.tableInCatalog(name)).requireNoHistory();
         if (!context.session().owns(current)) {
