@@ -102,16 +102,17 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 
 - `ROLLBACK TO` keeps row locks. A write that goes row by row cannot be withdrawn from its wait. Two `UPDATE`s of keys in blocks often deadlock.
 - A block cannot use a table that it has altered. A query string still commits early at DDL. A revoked writer's idle transaction keeps its locks.
-- Under 100 clients that all pass the limit, a bystander's write took 12.7 s, and staged parts stayed for 15 s. Stored outcomes can fill a heap. On full disks a follower's drain once stalled for 30 s.
+- Under 100 clients that all pass the limit, a bystander's write took 12.7 s, and staged parts stayed for 15 s. Stored outcomes can fill a heap. [A drain can still wedge disks](bugs/drain-takes-the-last-room.md) that shrink meanwhile.
 - Exact reads wait for a large commit's drain. `merge_tablet` waits for as long as large loads follow each other. After ten minutes of silence, a Java commit in doubt releases its keys.
+- By reading, `Fences.unneeded` lifts no fence while any rename has yet to reach every gateway. Reloading a temporary table of over half the quota gives `54000`.
 - Not traced: recoveries of 58 to 70 s on saturated cores, and a sweep of expired rows beside a block's `RESET (ttl)`.
 
-**Known issues without a `@KnownBug` test:** a history's wrong dates and its row of exactly 1 MB, a paused old cluster whose version is raised, quotas beside a silent gateway, the cut-off gateway above,
+**Known issues without a `@KnownBug` test:** that drain, a history's wrong dates and its row of exactly 1 MB, a paused old cluster whose version is raised, quotas beside a silent gateway, the cut-off gateway above,
 a starved follower that is needed, most needless refusals under `auto`, the waits for the controllers other than a fence's, and a starved single write from Java.
 
 **Checks.**
 
-- Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends, 4 in the mends of estimates and the engine, and 1 in that of `salvage`. All are mended, but for `ROLLBACK TO` and waits row by row. Each round of mends has had a new wrong answer, and **the last has had no tester.**
+- Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends, 4 in the mends of estimates and the engine, and 2 in those of `salvage` and full disks. All are mended, but for `ROLLBACK TO`, waits row by row and that drain. Each round of mends has had a new wrong answer, and **the last has had no tester.**
 - The roll from 0.6.0, back and forward again kept all of 1,940 writes.
 - The judge of pairs of transactions beside PostgreSQL found no difference in 400 pairs on one gateway, on two, and with DDL in each. Of the first, 26 had differed. It has not had its 10,000 pairs, and the simulator not its 10,000 seeds. Checked dashboards have not run beside the new commits.
 - Nobody else has compared the changed tests with those of 0.6.0. Some new tests of limits, histories and lock waits were not seen to fail without their fixes.
