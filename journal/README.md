@@ -59,6 +59,7 @@ specification that it was built to. None of them is in this repository.
 - [Locks where PostgreSQL takes them](transaction-locks.md)
 - [A name has its meaning for an interval of timestamps](intervals-of-names.md)
 - [Admitting commits](admitting-commits.md)
+- [Tests and promises that are weaker than in 0.6.0](weaker-tests-of-0.7.md)
 - [A commit's part on a tablet](commit-parts.md)
 - [Locks that outgrow the heap, and a reload's timestamps](locks-on-disk.md)
 - [A commit whose home has lost its history](lost-homes.md)

@@ -115,7 +115,7 @@ a starved follower that is needed, most needless refusals under `auto`, the wait
 - Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends, 4 in the mends of estimates and the engine, and 2 in those of `salvage` and full disks. All are mended, but for `ROLLBACK TO`, waits row by row and that drain. Each round of mends has had a new wrong answer, and **the last has had no tester.**
 - The roll from 0.6.0, back and forward again kept all of 1,940 writes.
 - The judge of pairs of transactions beside PostgreSQL found no difference in 400 pairs on one gateway, on two, and with DDL in each. Of the first, 26 had differed. It has not had its 10,000 pairs, and the simulator not its 10,000 seeds. Checked dashboards have not run beside the new commits.
-- Nobody else has compared the changed tests with those of 0.6.0. Some new tests of limits, histories and lock waits were not seen to fail without their fixes.
+- [A review](weaker-tests-of-0.7.md) lists tests that are weaker than in 0.6.0, and have yet to be restored. Some new tests of limits, histories and lock waits were not seen to fail without their fixes.
 - Nothing has run on more than one machine since 0.6.0.
 
 **Smaller leads, from before 0.5.0.** They have not been checked against the new read path.

@@ -45,7 +45,7 @@ makes other writers wait, and that each statement of one takes a round through t
 ## The tests that had to change
 
 Tests in which a rival ended beside an open block now wait. `OverlappingSessionsTest` ends the block once the rival seems to wait. Its verdict on such scenes is no longer a set of
-allowed values for each row: the whole state must be one that results if the block commits between two of the rival's statements.
+allowed values for each row: the whole state must be one that results if the block commits between two of the rival's statements, and before the first that needs its locks.
 
 ## What it costs
 

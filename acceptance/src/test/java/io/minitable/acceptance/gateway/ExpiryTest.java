@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** The options of expiry, and deletes that are too large for the gateway to hold. */
@@ -106,9 +107,12 @@ class ExpiryTest {
                 + ") i");
     }
 
-    @Test
-    void aLargeDeleteRemovesWhatItsQueryFindsOrFailsBeforeItsFirstRow() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"on", "off"})
+    void aLargeDeleteRemovesWhatItsQueryFindsOrFailsBeforeItsFirstRow(String atomic) throws Exception {
         try (Sql sql = Sql.connect(0)) {
+            sql.run("DROP TABLE IF EXISTS purged");
+            sql.run("SET minitable.atomic = " + atomic);
             fill(sql, "purged", 50_000);
             sql.refuses("22012", "DELETE FROM purged WHERE 1 / (n - 49999) < 1");
             assertThat(sql.rows("SELECT count(*) FROM purged")).isEqualTo("50000");

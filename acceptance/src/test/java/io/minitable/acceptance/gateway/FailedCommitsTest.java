@@ -61,15 +61,16 @@ class FailedCommitsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '/', textBlock = """
-            23505 / INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = 1 WHERE id = 3 / 1|10 2|20 3|1
-            1     / INSERT INTO t@ VALUES (3, 0); DELETE FROM t@ WHERE id = 3 / 1|99 2|20 3|99
-            23505 / INSERT INTO t@ SELECT 3, n FROM t@ WHERE id = 2; DELETE FROM t@ WHERE id = 2 / 1|10 3|20
-            1     / UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = 0 WHERE id = 1 / 1|99 2|20 3|99
-            1     / DELETE FROM t@; INSERT INTO t@ VALUES (1, 0), (2, 0) / 1|99 2|0 3|99
-            23505 / INSERT INTO u@ SELECT * FROM t@; TRUNCATE t@ / ''
-            42P01 / INSERT INTO u@ VALUES (1, 0); ALTER TABLE t@ RENAME TO v@; CREATE TABLE w@ AS SELECT 1 / 1|10 2|20
+            23505 / INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = 1 WHERE id = 3 / 1|10 2|20 3|1 / ''
+            1     / INSERT INTO t@ VALUES (3, 0); DELETE FROM t@ WHERE id = 3 / 1|99 2|20 3|99 / 1|99
+            23505 / INSERT INTO t@ SELECT 3, n FROM t@ WHERE id = 2; DELETE FROM t@ WHERE id = 2 / 1|10 3|20 / ''
+            1     / UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = 0 WHERE id = 1 / 1|99 2|20 3|99 / 1|99
+            1     / DELETE FROM t@; INSERT INTO t@ VALUES (1, 0), (2, 0) / 1|99 2|0 3|99 / 1|99
+            23505 / INSERT INTO u@ SELECT * FROM t@; TRUNCATE t@ / '' / 1|10 2|20
+            42P01 / INSERT INTO u@ VALUES (1, 0); ALTER TABLE t@ RENAME TO v@; CREATE TABLE w@ AS SELECT 1 / 1|10 2|20 / 1|0
             """)
-    void aRivalComesAfterTheBlockOrWritesNothing(String outcome, String block, String rows) throws Exception {
+    void aRivalComesAfterTheBlockOrWritesNothing(String outcome, String block, String rows, String others)
+            throws Exception {
         begin(loader, block);
         CompletableFuture<String> rival = other.waits(named(
                 "INSERT INTO t@ VALUES (3, 99); UPDATE t@ SET n = 99 WHERE id = 1; INSERT INTO u@ VALUES (1, 99)"));
@@ -77,6 +78,7 @@ class FailedCommitsTest {
         assertThat(commit()).isEqualTo("C Z");
         assertThat(rival.get()).isEqualTo(outcome);
         assertThat(rows(outcome.equals("42P01") ? "v@" : "t@")).isEqualTo(rows);
+        assertThat(rows("u@")).isEqualTo(others);
     }
 
     @ParameterizedTest

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A statement, a COPY, a query string and a pipeline are each one transaction, which no rival makes fail. Each test has a table {@code t@}
+ * A statement, a COPY, a query string and a pipeline are each one transaction, which its rivals wait for. Each test has a table {@code t@}
  * with the rows 1 and 2, in two tablets. The sign stands for a suffix of its own.
  */
 class ImplicitTransactionsTest {

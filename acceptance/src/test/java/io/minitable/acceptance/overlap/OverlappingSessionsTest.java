@@ -147,6 +147,7 @@ class OverlappingSessionsTest {
                         "CREATE TABLE IF NOT EXISTS a (k integer PRIMARY KEY)",
                         "ALTER SYSTEM SET tablet.sweep_bytes_per_second = '4MB'",
                         fill.formatted(1)));
+                deleter.run("SET minitable.atomic = off");
                 Future<Outcome> deleted = Actor.start(() -> deleter.run("DELETE FROM a WHERE k > 0"));
                 int insertsBeforeTheCut = random.nextInt(1, 600);
                 await().atMost(TestCluster.PATIENCE).until(() -> {

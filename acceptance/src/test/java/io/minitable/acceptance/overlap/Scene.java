@@ -9,6 +9,7 @@ import io.minitable.acceptance.overlap.Actor.Mishap;
 import io.minitable.acceptance.overlap.Actor.Outcome;
 import io.minitable.acceptance.overlap.Request.Kind;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -164,7 +165,7 @@ record Scene(
             if (ofRival != Outcome.DONE) {
                 allowed.add(new TreeMap<>(Maps.transformEntries(before, effects::getOrDefault)));
             }
-            for (int early = isRivalFirst ? count : 0; early <= count; early++) {
+            for (int early = isRivalFirst ? count : 0; early <= countUnhindered(effects); early++) {
                 Optional<Map<String, Integer>> end = replay(early, effects);
                 mayRivalFail |= end.isEmpty();
                 end.filter(_ -> ofRival != Outcome.REFUSED).ifPresent(allowed::add);
@@ -177,6 +178,21 @@ record Scene(
         if (mishap == Mishap.NONE) {
             assertThat(ofFirst).as("the obstacle could be seen: %s", story).isNotEqualTo(Outcome.UNKNOWN);
         }
+    }
+
+    /** How many of the rival's first statements touch no cell that the block has locked. */
+    private int countUnhindered(Map<String, Integer> blockEffects) {
+        Map<String, Integer> state = new TreeMap<>(before);
+        int count = 0;
+        for (Request request : rival.requests()) {
+            Map<String, Integer> effects = request.effects(state);
+            if (!Collections.disjoint(effects.keySet(), blockEffects.keySet())) {
+                break;
+            }
+            state.putAll(effects);
+            count++;
+        }
+        return count;
     }
 
     /** The state if the block has taken effect behind so many of the rival's statements. Empty if one of those meets a duplicate key. */
