@@ -70,6 +70,7 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 **Losses and wrong answers.**
 
 - Estimates: [the bias of groups without a sampled row, and a giant among JSON numbers](allowed-bounds.md). No fix was built. A percentile across sites at a fixed rate has only a notice.
+- [A mean of sites' pages a day](bugs/pages-a-day-pass-unchecked.md) skips its check, and **has a fix left to try.** Seen once: at 10%, `(k = 1 AND x = 1) OR (k = 1 AND x = 2)` is not taken for a lookup, and counts 0 or 10 for one row.
 - A sum of nothing but `-0` shows `0`. Times of a history that are taken while dates are wrong for over a minute stay mislabelled.
 - Under `SERIALIZABLE`, [a gateway that stands still at one instant](bugs/rows-that-postgresql-would-lock.md) could let a write skew through. That is by reading.
 - Limits of the design, each with its argument: [biased picks among near ties](near-ties.md), [restored former servers](bugs/former-servers-serve-an-idle-client.md), [clocks that all stand still](bugs/clocks-that-all-stand-still.md), a [commit's lost home](lost-homes.md) that no node notices, and [faulty memory](lifetimes.md).
@@ -100,6 +101,7 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 
 **Transactions and commits.**
 
+- [Blocks that lock in key order can deadlock](bugs/ordered-blocks-deadlock.md), and [very many large waiters](bugs/lockless-writes-wait-for-blocks.md) still starve the holder of memory. A `SERIALIZABLE` query of a sample, after a write, waits for open blocks.
 - `ROLLBACK TO` keeps row locks. A write that goes row by row cannot be withdrawn from its wait. Two `UPDATE`s of keys in blocks often deadlock.
 - A block cannot use a table that it has altered. A query string still commits early at DDL. A revoked writer's idle transaction keeps its locks.
 - Under 100 clients that all pass the limit, a bystander's write took 12.7 s, and staged parts stayed for 15 s. Stored outcomes can fill a heap. [A drain can still wedge disks](bugs/drain-takes-the-last-room.md) that shrink meanwhile.
@@ -107,12 +109,12 @@ The [README](../README.md#known-issues) and [the manual](../docs/known-issues.md
 - By reading, `Fences.unneeded` lifts no fence while any rename has yet to reach every gateway. Reloading a temporary table of over half the quota gives `54000`.
 - Not traced: recoveries of 58 to 70 s on saturated cores, and a sweep of expired rows beside a block's `RESET (ttl)`.
 
-**Known issues without a `@KnownBug` test:** that drain, a history's wrong dates and its row of exactly 1 MB, a paused old cluster whose version is raised, quotas beside a silent gateway, the cut-off gateway above,
+**Known issues without a `@KnownBug` test:** that drain, the waiters' memory, a history's wrong dates and its row of exactly 1 MB, a paused old cluster whose version is raised, quotas beside a silent gateway, the cut-off gateway above,
 a starved follower that is needed, most needless refusals under `auto`, the waits for the controllers other than a fence's, and a starved single write from Java.
 
 **Checks.**
 
-- Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends, 4 in the mends of estimates and the engine, and 2 in those of `salvage` and full disks. All are mended, but for `ROLLBACK TO`, waits row by row and that drain. Each round of mends has had a new wrong answer, and **the last has had no tester.**
+- Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends, 4 in the mends of estimates and the engine, and 2 in those of `salvage` and full disks. All are mended, but for `ROLLBACK TO`, waits row by row and that drain. The last found 3 more, which are open: the deadlock, the mean and the waiters' memory.
 - The roll from 0.6.0, back and forward again kept all of 1,940 writes.
 - The judge of pairs of transactions beside PostgreSQL found no difference in 400 pairs on one gateway, on two, and with DDL in each. Of the first, 26 had differed. It has not had its 10,000 pairs, and the simulator not its 10,000 seeds. Checked dashboards have not run beside the new commits.
 - [A review](weaker-tests-of-0.7.md) lists tests that are weaker than in 0.6.0, and have yet to be restored. Some new tests of limits, histories and lock waits were not seen to fail without their fixes.

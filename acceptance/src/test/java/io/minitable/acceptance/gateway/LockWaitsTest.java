@@ -260,6 +260,24 @@ SELECT count(*) FROM %s; SELECT pg_sleep(1)""");
     }
 
     @Test
+    @KnownBug(value = "a request for many keys takes the contested one before the lower ones", failsWith = "40P01")
+    void blocksThatLockInKeyOrderDoNotDeadlock() throws Exception {
+        Sql third = session();
+        block.run(named("INSERT INTO %s SELECT i, 0 FROM generate_series(100, 199) i"));
+        for (int round = 0; round < 10; round++) {
+            block.run(named("BEGIN; UPDATE %s SET n = 1 WHERE id = 150"));
+            other.run("BEGIN");
+            CompletableFuture<String> many = other.waits(named("UPDATE %s SET n = 2 WHERE id >= 100; COMMIT"));
+            third.run("BEGIN");
+            CompletableFuture<String> two = third.waits(
+                    named("UPDATE %s SET n = 3 WHERE id = 110; SELECT 1; UPDATE %s SET n = 3 WHERE id = 150; COMMIT"));
+            block.run("COMMIT");
+
+            assertThat(List.of(many.get(), two.get())).containsExactly("100", "1");
+        }
+    }
+
+    @Test
     @KnownBug(value = "a transaction cannot unlock some of its keys", failsWith = "55P03")
     void aRollbackToASavepointFreesItsRows() throws Exception {
         block.run(named("BEGIN; UPDATE %s SET n = 1 WHERE id = 1; SAVEPOINT s; UPDATE %s SET n = 1 WHERE id = 2"));

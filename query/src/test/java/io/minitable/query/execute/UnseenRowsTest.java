@@ -187,6 +187,15 @@ class UnseenRowsTest extends OnNumbers {
         assertNearOrRefused(sql, () -> first(sql, "10%"));
     }
 
+    @Test
+    @KnownBug(
+            value = "a ratio passes for a share, though its divisor does not grow with the site",
+            failsWith = "Expecting code to raise a throwable")
+    void aSitesPagesADayAreChecked() {
+        aSitesSizeIsCheckedHoweverItIsComputed(
+                "SELECT avg(n) FROM (SELECT count(*) * 1.0 / count(DISTINCT day) AS n FROM crawl GROUP BY host) t");
+    }
+
     private static void assertNearOrRefusedUnderBest(String sql) {
         assertNearOrRefused(sql, () -> underBest(sql));
     }
