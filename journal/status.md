@@ -114,6 +114,7 @@ a starved follower that is needed, most needless refusals under `auto`, the wait
 
 **Checks.**
 
+- All of `.ci/run` passed on a clean clone of dc997821, in 26 minutes on 32 cores. Only tests and prose have changed since.
 - Independent testers (models) found 7 bugs in 0.6.0, 7 in the first locks, 6 in their mends, 4 in the mends of estimates and the engine, and 2 in those of `salvage` and full disks. All are mended, but for `ROLLBACK TO`, waits row by row and that drain. The last found 3 more, which are open: the deadlock, the mean and the waiters' memory.
 - The roll from 0.6.0, back and forward again kept all of 1,940 writes.
 - The judge of pairs of transactions beside PostgreSQL found no difference in 400 pairs on one gateway, on two, and with DDL in each. Of the first, 26 had differed. It has not had its 10,000 pairs, and the simulator not its 10,000 seeds. Checked dashboards have not run beside the new commits.
